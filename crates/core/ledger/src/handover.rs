@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::AttemptId;
+use assay_protocol::{AttemptId, PieceRange};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Ledger, Outcome};
@@ -28,6 +28,19 @@ pub enum HandoverNote {
     Waits(Vec<NotedWait>),
     /// Replaces [`Handover::accounts`] and [`Handover::awaited`].
     Accounts(Vec<AccountId>, Vec<(AccountId, Duration)>),
+    /// Replaces [`Ledger::passes`].
+    Passes(Vec<NotedPass>),
+}
+
+/// The reducers whose pieces are on the workers' disks, in a shuffle that is too large for those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotedPass {
+    /// The job.
+    pub job: JobId,
+    /// The stage of the shuffle's mappers.
+    pub mappers: u8,
+    /// The reducers.
+    pub pass: PieceRange,
 }
 
 /// How far the scheduler's backstop has come with one task.
@@ -69,10 +82,16 @@ impl Ledger {
         &self.handover
     }
 
+    /// The passes that they have noted.
+    pub fn passes(&self) -> &[NotedPass] {
+        &self.passes
+    }
+
     pub(crate) fn hand_over(&mut self, note: HandoverNote) -> Outcome {
         let handover = &mut self.handover;
         match note {
             HandoverNote::Waits(waits) => handover.waits = waits.into(),
+            HandoverNote::Passes(passes) => self.passes = passes.into(),
             HandoverNote::Accounts(accounts, awaited) => {
                 (handover.accounts, handover.awaited) = (accounts.into(), awaited.into())
             }

@@ -57,7 +57,7 @@ pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
 pub use format::{EarlierSnapshot, Format, Snapshot, Tables};
-pub use handover::{Handover, HandoverNote, NotedWait, RescueStep};
+pub use handover::{Handover, HandoverNote, NotedPass, NotedWait, RescueStep};
 pub use intake::{Submission, Terms, Upload};
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
 pub use kept_input::{ClosedInput, KeptInput};
@@ -103,6 +103,7 @@ pub struct Ledger {
     ancestry: ancestry::Ancestry,
     fuel_reports: credit::AllFuelReports,
     handover: Handover,
+    passes: Arc<Vec<NotedPass>>,
 
     statuses: deletion::Statuses,
     tombstones: deletion::Tombstones,

@@ -6,7 +6,7 @@ use assay_commitment::{NodeId, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, ReadSet, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
+use crate::{Peer, PieceRange};
 
 /// Identifies one attempt: one runner's try at one piece of work. It is unique across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub struct Assignment {
     /// all-to-all task may start before all are known: the rest follow in
     /// [`ToRunner::Sources`](crate::ToRunner::Sources).
     pub sources: Arc<Vec<Source>>,
+    /// The pieces of the task's output that the attempt is to keep, copy or spot-check. A kernel's others are only hashed.
+    pub kept: PieceRange,
     /// For `Produce` and `Adjudicate`: the task's earlier output, which a stored table is compared with.
     pub replaces: Option<Root>,
     /// Which of the job's tally keys is in force. It changes only if a seal breaks with nobody to blame.

@@ -14,6 +14,7 @@ mod failure;
 mod fields;
 mod grid;
 mod incarnation;
+mod piece_range;
 pub mod placement;
 mod prefetch;
 mod progress;
@@ -40,6 +41,7 @@ pub use grid::{
     ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, KEPT_CONNECTIONS, Member, Peer, Roster, network_of,
 };
 pub use incarnation::{BadIncarnation, Incarnation};
+pub use piece_range::PieceRange;
 pub use prefetch::{Prefetch, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;

@@ -69,6 +69,8 @@ pub struct Holding {
     pub task: TaskId,
     /// Its root. If the task has been given another output since, this copy is of no use.
     pub root: Root,
+    /// Which of its pieces are there.
+    pub kept: crate::PieceRange,
 }
 
 /// What one worker has cost a notary that passes a job's pieces between workers.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{AttemptKind, Build, Reach};
+use assay_protocol::{AttemptKind, Build, PieceRange, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -60,7 +60,9 @@ pub struct FleetActivity {
     pub on_probation: u32,
     /// The median worker's uplink, in bytes a second.
     pub typical_uplink: u64,
-    /// What the notaries' links carry together, likewise.
+    /// The median worker's disk.
+    pub typical_disk_bytes: u64,
+    /// What the notaries' links carry together, in bytes a second.
     pub notary_rate: u64,
     /// Notaries that take work.
     pub notaries: u32,
@@ -125,6 +127,8 @@ pub struct StageActivity {
     pub speculated: u32,
     /// Outputs that somebody holds.
     pub held: u32,
+    /// If the shuffle that it feeds is too large for the workers' disks, the reducers of the present pass.
+    pub pass: Option<PieceRange>,
     /// A bit for each [`task_range`], which is set if a worker is running one of its tasks.
     pub running_ranges: u128,
 }
@@ -137,6 +141,7 @@ impl FleetActivity {
             forwarded_bytes: state.forwarded_bytes,
             typical_uplink: state.throughput.fleet().typical_rate as u64,
             notary_rate: state.throughput.fleet().notary_rate as u64,
+            typical_disk_bytes: state.disks.median_bytes,
             jobs,
             ..Self::default()
         };
@@ -192,6 +197,7 @@ impl JobActivity {
             running: stage.running,
             speculated: stage.speculated,
             held: stage.available,
+            pass: stage.pass.is_partial().then_some(stage.pass.reducers),
             running_ranges: 0,
         };
         Self {

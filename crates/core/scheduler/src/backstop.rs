@@ -30,7 +30,7 @@ use rand::{
 
 use crate::{
     params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, NOTE_PERIOD_MIN, RESCUES_ONE_IN},
-    policy::{audits, needs, retry},
+    policy::{audits, needs, passes, retry},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
 };
@@ -95,7 +95,8 @@ fn awaited(state: &State, job: &Job, id: TaskId) -> Option<Awaited> {
     } else {
         return None;
     };
-    has_inputs(job, id).then_some(awaited)
+    let awaits_pass = awaited != Awaited::Bytes && !passes::is_due(state, job, id);
+    (has_inputs(job, id) && !awaits_pass).then_some(awaited)
 }
 
 /// Whether the ledger has all that the task reads. If not, the job is waiting for an earlier task.

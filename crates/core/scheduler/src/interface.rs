@@ -100,6 +100,8 @@ pub enum ProposalId {
     Grow(JobId),
     /// The note that nobody can run the jobs whose room others wait for.
     Unrunnable,
+    /// The note of the shuffles' passes, for the next leader.
+    Passes,
     /// The timing of a worker's uplink.
     Timing(NodeId),
     /// The note of the backstop's waits, for the next leader.

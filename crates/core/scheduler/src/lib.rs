@@ -67,6 +67,7 @@ impl Scheduler {
         let mut jobs: Vec<_> = ledger.running_jobs().collect();
         jobs.sort_by_key(|job| job.number);
         jobs.into_iter().for_each(|job| state.open_job(job));
+        step::passes::resume(&mut state, ledger);
         backstop::resume(&mut state, ledger);
         Self { state, rng: StdRng::from_seed(start.seed) }
     }

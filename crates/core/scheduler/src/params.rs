@@ -196,6 +196,15 @@ pub const TINY_SOURCES_MAX: u32 = 32_768;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
+// Shuffles that do not fit on the disks (`policy::passes`).
+
+/// A pass is planned to take this share of the room for it. The rest is for pieces that are uneven, and outputs that await a seal.
+pub const PASS_FILL: f64 = 0.8;
+/// Running the mappers again may make a job this many times as long, before notaries take the tasks that do not fit.
+pub const PASSES_SLOWDOWN_MAX: f64 = 4.0;
+/// A full disk halves a pass only if that takes more than one part in this many of it.
+pub const PASS_IN_THE_WAY_ONE_IN: u64 = 8;
+
 // Jobs that do not fit on the disks together (`policy::admit`).
 
 /// However large a job is, small ones are admitted beside it, to one part in this many of the disks.

@@ -7,6 +7,7 @@ pub(crate) mod estimate;
 pub(crate) mod eviction;
 pub(crate) mod inflow;
 pub(crate) mod needs;
+pub(crate) mod passes;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;

@@ -8,6 +8,7 @@ mod fleet;
 mod invariants;
 mod job;
 mod meter;
+mod pass;
 mod prefetch;
 mod probation;
 mod ranking;
@@ -37,6 +38,7 @@ pub(crate) use self::{
     fleet::{FleetCores, FleetDisks, FleetState, RunnerRank},
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample, RecentMedian},
+    pass::Pass,
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
     read_order::is_ordered_read,
@@ -305,6 +307,7 @@ impl State {
     pub fn add_holder(&mut self, job: JobId, task: TaskId, runner: NodeId, root: Root, bytes: u64) {
         self.remove_holder(job, task, runner);
         self.fleet.update(runner, |runner| runner.hold(job, task, bytes));
+        self.stage_mut(job, task.stage).pass.unmade.remove(&task.index);
         let holders = &mut self.task_mut(job, task).holders;
         // Most of 400,000 outputs have two holders, and `push` would make room for four.
         holders.reserve_exact(1);

@@ -6,6 +6,7 @@ mod cut_off;
 pub(crate) mod early;
 pub(crate) mod eviction;
 mod handover;
+pub(crate) mod passes;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 pub(crate) mod probation;
@@ -34,6 +35,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         if let Some(jobs) = admit::awaited_in_vain(state, ledger) {
             state.propose_once(ProposalId::Unrunnable, Command::Unrunnable(jobs));
         }
+        passes::tick(state, ledger);
         handover::tick(state, ledger);
         timing::tick(state, ledger);
         tick::run(state, ledger);

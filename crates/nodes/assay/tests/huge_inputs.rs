@@ -30,7 +30,7 @@ fn parts(bases: u64, cutting: CutOptions) -> Vec<u64> {
 fn up_to_thirty_terabytes_are_cut_into_parts_that_the_grid_takes() {
     let params = Params::default();
     let free = Overrides::default();
-    let fleet = FleetSize { workers: 25_000, cores: 100_000, lines_per_link: 5000 };
+    let fleet = FleetSize { workers: 25_000, cores: 100_000, lines_per_link: 5000, disk_bytes: None };
     let for_pipes = plan::draft_for_pipes(params, fleet, free);
     for (terabytes, head) in (1..=30).flat_map(|size| [b"@", b">", b"\x1f"].map(|head| (size, head))) {
         let estimate = plan::estimate_bases(terabytes * TERABYTE, head);

@@ -131,7 +131,8 @@ impl JobPlanner for TidewaterPlanner {
 pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
     let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
     let lines_per_link = narrow(fleet.notary_bytes_per_second / fleet.uplink_bytes_per_second.max(1));
-    plan::FleetSize { workers: narrow(fleet.workers), cores: narrow(fleet.cores), lines_per_link }
+    let disk_bytes = Some(fleet.disk_bytes).filter(|&bytes| bytes > 0);
+    plan::FleetSize { workers: narrow(fleet.workers), cores: narrow(fleet.cores), lines_per_link, disk_bytes }
 }
 
 /// An estimate of the bases in the files. Pipes count as empty.

@@ -12,8 +12,8 @@ use std::{
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
 use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
-    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, LargePiece, Report,
-    TableAck, TableLocation,
+    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, LargePiece, PieceRange,
+    Report, TableAck, TableLocation,
 };
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -139,8 +139,10 @@ impl Attempt {
         match self.assignment.kind {
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => self.run_and_answer().await,
             AttemptKind::Copy => {
-                let FetchedOutput { root, pieces, .. } = self.output().await?;
-                self.store_output(pieces).await?;
+                let kept = self.assignment.kept;
+                let FetchedOutput { root, table, pieces, .. } =
+                    self.some_of_output(|table| kept.among(table.0.len() as u32).collect()).await?;
+                self.hold(table, kept, pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
             _ => {
@@ -274,11 +276,23 @@ impl Attempt {
     ///
     /// After a seal or a save, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
     /// what a notary takes in. The result's files are in the store.
-    pub async fn store_output(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
+    pub async fn store_output(&self, mut pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
+        let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
+        let kept = self.kept_after_check();
+        pieces.truncate(kept.end as usize);
+        self.hold(table, kept, pieces).await
+    }
+
+    async fn hold(
+        &self,
+        table: Arc<PieceTable>,
+        kept: PieceRange,
+        pieces: Vec<Piece>,
+    ) -> io::Result<Arc<HeldOutput>> {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
-        let (omitted, superseded) = (self.omitted_pieces(), self.superseded);
+        let superseded = self.superseded;
         tokio::task::spawn_blocking(move || {
-            node.output_store.put_fetched(&job_outputs, task, pieces, omitted, superseded)
+            node.output_store.put_fetched(&job_outputs, task, table, kept, pieces, superseded)
         })
         .await?
     }
@@ -300,14 +314,18 @@ impl Attempt {
         true
     }
 
-    fn omitted_pieces(&self) -> usize {
+    fn kept_after_check(&self) -> PieceRange {
         let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
         // A whole copy that is here already is cut down only if it would take the room of its files a second time.
         let stays_whole = !pipeline.must_store(task.stage)
-            && self.job_outputs.get(task).is_some_and(|held| held.omitted() == 0);
+            && self.job_outputs.get(task).is_some_and(|held| held.kept() == PieceRange::ALL);
         match kind {
-            AttemptKind::Seal | AttemptKind::Persist if !stays_whole => pipeline.extras(task).count(),
-            _ => 0,
+            AttemptKind::Seal | AttemptKind::Persist
+                if !stays_whole && pipeline.extras(task).next().is_some() =>
+            {
+                PieceRange { start: 0, end: pipeline.consumers(task).len() as u32 }
+            }
+            _ => PieceRange::ALL,
         }
     }
 
@@ -356,6 +374,11 @@ impl Attempt {
 
 #[cfg(feature = "lab")]
 impl Attempt {
+    /// Has its kernel keep every piece, so that a lie can be made of them.
+    pub fn keep_all(&mut self) {
+        Arc::make_mut(&mut self.assignment).kept = PieceRange::ALL;
+    }
+
     /// Signs anything at all.
     pub fn claim(&self, manifest: Hash, root: Root, table: TableLocation) -> Answer {
         self.sign(manifest, root, table)

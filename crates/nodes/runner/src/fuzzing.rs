@@ -31,7 +31,7 @@ pub fn output_record(piece: &[u8]) -> Vec<u8> {
         task: TaskId::new(0, 0),
         made_from: None,
         table,
-        omitted: 0,
+        kept: None,
         layout: None,
     };
     [&label.encode(), piece].concat()

@@ -32,7 +32,12 @@ mod tests {
     fn any_number_of_outputs_is_listed_whole_in_short_frames_and_a_narrow_stage_comes_first() {
         let outputs = |job, stage, tasks| {
             let task = move |index| TaskId::new(stage, u32::MAX - index);
-            (0..tasks).map(move |index| Holding { job: JobId(job), task: task(index), root: Root::REJECTED })
+            (0..tasks).map(move |index| Holding {
+                job: JobId(job),
+                task: task(index),
+                root: Root::REJECTED,
+                kept: Default::default(),
+            })
         };
         let narrow: Vec<_> = outputs(u64::MAX, 0, 400).chain(outputs(u64::MAX - 1, 1, 1)).collect();
         for wide in [0, 599, 250_000] {

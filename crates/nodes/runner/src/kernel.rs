@@ -35,9 +35,9 @@ impl KernelRun {
     /// The output of an earlier run of our own. One that was merely copied here never counts, or an auditor
     /// could end up vouching for bytes that it did not compute.
     pub fn earlier_output(&self) -> Option<Arc<HeldOutput>> {
-        self.job_outputs
-            .get(self.assignment.task)
-            .filter(|output| output.made_from() == Some(self.identity()))
+        self.job_outputs.get(self.assignment.task).filter(|output| {
+            output.made_from() == Some(self.identity()) && output.kept().covers(self.assignment.kept)
+        })
     }
 
     /// A hash of the program, the plan and the inputs, which together decide the output. An upload keeps its id through a
@@ -56,7 +56,8 @@ impl KernelRun {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
-            OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
+            OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped)
+                .keeping(self.assignment.kept);
         let ran = program.run(
             task,
             &self.inputs,
@@ -84,7 +85,10 @@ impl KernelRun {
 
     #[cfg(feature = "lab")]
     fn apply_fault_hooks(&self, honest: Arc<HeldOutput>) -> io::Result<Arc<HeldOutput>> {
-        let Some(fault_hooks) = &self.node.fault_hooks else { return Ok(honest) };
+        let is_whole = honest.kept() == assay_protocol::PieceRange::ALL;
+        let Some(fault_hooks) = self.node.fault_hooks.as_ref().filter(|_| is_whole) else {
+            return Ok(honest);
+        };
         let mut pieces = honest.pieces()?;
         fault_hooks.alter(&self.assignment, &self.inputs, &mut pieces);
         if assay_commitment::PieceTable(pieces.iter().map(Piece::name).collect()).root() == honest.root() {

@@ -36,6 +36,8 @@ const DIAL_BASES: u64 = 80_000;
 const TASK_BASES_MIN: u64 = 1_000_000;
 /// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of super-k-mers.
 const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
+/// A mapper then reads a quarter of a volunteer's disk, and a reducer a third. The rest is for a pass's pieces.
+const TASK_BASES_PER_DISK_BYTE: u64 = 1;
 /// The most tasks on either side of the shuffle that are made for the sake of memory, or on a guess of the size.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
 /// There is a piece for each mapper and reducer. The tables of 16 million take 640 MB of each notary's memory.
@@ -84,6 +86,8 @@ pub struct FleetSize {
     pub cores: u32,
     /// How many of their median uplinks it takes to fill the notaries' links.
     pub lines_per_link: u32,
+    /// The disk that the median worker offers, if there is one.
+    pub disk_bytes: Option<u64>,
 }
 
 /// Widths that the user chose. They are used exactly as given, so validate the pipeline that comes of them.
@@ -118,7 +122,9 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 /// Plans a job of about `bases` bases, before its input is cut.
 pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> DraftPlan {
     let (workers, slots) = (u64::from(fleet.workers), u64::from(fleet.workers.max(fleet.cores)));
-    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE).min(SHUFFLE_WIDTH_MAX);
+    let for_disks =
+        fleet.disk_bytes.map_or(u64::MAX, |bytes| bytes.saturating_mul(TASK_BASES_PER_DISK_BYTE).max(1));
+    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE.min(for_disks)).min(SHUFFLE_WIDTH_MAX);
     let within_bounds = |tasks: u64, most| tasks.min(bases / TASK_BASES_MIN).clamp(1, most) as u32;
     let most_for_fleet = slots * TASKS_PER_SLOT.end();
 

@@ -329,7 +329,7 @@ impl FuzzedLeader {
         let &Assignment { job, task, attempt, replaces, ref pipeline, .. } = assignment;
         let table = table(pipeline, task, lie);
         let (root, pieces, bytes) = (table.root(), table.0.len() as u32, table.bytes());
-        self.holdings.push((runner, Holding { job, task, root }));
+        self.holdings.push((runner, Holding { job, task, root, kept: Default::default() }));
         self.tables.insert(root, table.clone());
         let changed =
             replaces.and_then(|earlier| Some((earlier, table.changed_since(self.tables.get(&earlier)?))));

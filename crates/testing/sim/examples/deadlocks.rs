@@ -38,7 +38,7 @@ fn main() -> ExitCode {
                             count("jobs refused", outcome.refused);
                             count("jobs finalized", outcome.finalized);
                             count("jobs failed for room", outcome.failed);
-                            count("seeds that needed more volunteers", outcome.needed_volunteers.into());
+                            count("seeds with passes", outcome.had_passes.into());
                         }
                         Err(panic) => {
                             let formatted = panic.downcast_ref::<String>().map(String::as_str);

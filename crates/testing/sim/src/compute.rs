@@ -49,7 +49,7 @@ impl Sim {
         }
         let assignment = assignment.clone();
         let must_hold = assignment.kind.runs_kernel() || assignment.kind == AttemptKind::Copy;
-        let bytes = if must_hold { self.jobs[&assignment.job].output_bytes(assignment.task) } else { 0 };
+        let bytes = if must_hold { self.jobs[&assignment.job].kept_bytes(&assignment) } else { 0 };
         if !node.claim_disk(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
         }
@@ -141,9 +141,15 @@ impl Sim {
     }
 
     /// Keeps an output, for which there is room.
-    fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root, bytes: u64) {
+    fn hold(
+        &mut self,
+        who: NodeIndex,
+        &Assignment { job, task, kept, .. }: &Assignment,
+        root: Root,
+        bytes: u64,
+    ) {
         let node = &mut self.nodes[who];
-        node.disk.put((job, task), root, bytes, node.machine.disk_bytes);
+        node.disk.put((job, task), root, kept, bytes, node.machine.disk_bytes);
         let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
         self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
     }
@@ -153,7 +159,7 @@ impl Sim {
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
         let output = self.output_to_sign(who, assignment, truth);
         let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
-        self.hold(who, assignment, root, self.jobs[&job].output_bytes(task));
+        self.hold(who, assignment, root, self.jobs[&job].kept_bytes(assignment));
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
         let table = match inline {
@@ -199,12 +205,13 @@ impl Sim {
     fn spot_check(&mut self, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Finding {
         let (root, pieces) = (
             fetch.roots().next().expect("it fetched the output"),
-            assignment.pipeline.pieces(assignment.task),
+            assignment.kept.among(assignment.pipeline.pieces(assignment.task)),
         );
-        let drawn = index::sample(&mut self.rng, pieces as usize, spot_check_pieces(pieces) as usize);
+        let drawn =
+            index::sample(&mut self.rng, pieces.len(), spot_check_pieces(pieces.len() as u32) as usize);
         let data = &self.jobs[&assignment.job];
         let is_seen = |flaw| if data.model.has_user_seals { is_harmful(flaw) } else { flaw != 0 };
-        let passed = !drawn.iter().any(|piece| is_seen(data.flaw(root, piece as u32)));
+        let passed = !drawn.iter().any(|piece| is_seen(data.flaw(root, pieces.start + piece as u32)));
         Finding::SpotChecked { root, passed }
     }
 
@@ -227,8 +234,11 @@ impl Sim {
         let data = &self.jobs[&job];
         let is_stored =
             matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && pipeline.must_store(task.stage);
-        let bytes =
-            data.output_bytes(task).saturating_sub(if is_stored { data.model.extra_bytes(task) } else { 0 });
+        let bytes = data.kept_bytes(assignment).saturating_sub(if is_stored {
+            data.model.extra_bytes(task)
+        } else {
+            0
+        });
         if self.nodes[who].has_room_for(bytes) {
             self.hold(who, assignment, root, bytes);
         } else if self.nodes[who].disk.output((job, task)) != Some(root) {

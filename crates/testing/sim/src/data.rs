@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, Pipeline, Splits, TaskId};
-use assay_protocol::INLINE_PIECES_MAX;
+use assay_protocol::{Assignment, INLINE_PIECES_MAX};
 
 use crate::JobModel;
 
@@ -88,6 +88,11 @@ impl JobData {
 
     pub fn output_bytes(&self, task: TaskId) -> u64 {
         (self.model.output_bytes(task) as f64 * self.scale(task)) as u64
+    }
+
+    /// The size of those pieces of its task's output that an attempt keeps.
+    pub fn kept_bytes(&self, of: &Assignment) -> u64 {
+        of.kept.share_of(self.output_bytes(of.task), self.pipeline.pieces(of.task))
     }
 
     /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.

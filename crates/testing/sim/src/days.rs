@@ -1,4 +1,4 @@
-//! The ordinary days of a young volunteer project: jobs that queue, a crowd that comes, PCs that reboot, and uneven data.
+//! The ordinary days of a young volunteer project: jobs that queue, a crowd that comes, PCs that reboot, uneven data, and small disks.
 //!
 //! Each [`Situation`] is measured against a control on the same fleet. The sizes are those of the trials on real processes
 //! in `journal/runs/ordinary-days.md`.
@@ -175,12 +175,23 @@ pub enum Situation {
     HotBucket,
     /// Each PC lasts as long as a job: the time, over a calm day's.
     Churn,
+    /// The disks together hold so many hundredths of the mappers' outputs: the time, over that with ample disks.
+    Disks(u64),
 }
 
 impl Situation {
     /// Every situation.
-    pub const ALL: [Self; 6] =
-        [Self::Queue, Self::QueueWithChurn, Self::Crowd, Self::Reboots, Self::HotBucket, Self::Churn];
+    pub const ALL: [Self; 9] = [
+        Self::Queue,
+        Self::QueueWithChurn,
+        Self::Crowd,
+        Self::Reboots,
+        Self::HotBucket,
+        Self::Churn,
+        Self::Disks(100),
+        Self::Disks(50),
+        Self::Disks(20),
+    ];
 
     /// Simulates the day and its control, on a fleet with `scale` times the workers and the reads. Returns the figure too.
     pub fn run(self, scale: usize, seed: u64) -> (f64, DayReport, DayReport) {
@@ -202,6 +213,12 @@ impl Situation {
                 (hot, calm(16, 4e8))
             }
             Self::Churn => (Day { lifetime: Some(seconds(200)), ..calm(16, 4e8) }, calm(16, 4e8)),
+            Self::Disks(percent) => {
+                let mut profile = calm(16, 4e8).profile;
+                let (bases, shuffle_bytes) = (profile.bases(), profile.job.stages[0].forward_bytes);
+                profile.worker.disk_bytes = shuffle_bytes * percent / 100 / profile.workers as u64;
+                (Day::of(profile.planned(bases, Overrides::default())), calm(16, 4e8))
+            }
         };
         let [day, control] = [day, control].map(|it| it.run(seed));
         let figure = match self {

@@ -65,8 +65,8 @@ pub struct Outcome {
     pub finalized: usize,
     /// Outgrew its claim, and failed.
     pub failed: usize,
-    /// A job that was too large for the fleet stood still until a PC with a large disk joined.
-    pub needed_volunteers: bool,
+    /// Some job's shuffle was cut into passes.
+    pub had_passes: bool,
 }
 
 /// A trial that is under way.
@@ -93,11 +93,6 @@ impl Trial {
             run.play(event.clone());
         }
         run.go_on_until_standstill();
-        if run.awaits_volunteers() {
-            run.outcome.needed_volunteers = true;
-            run.grid.add_worker(MachineModel::HOME, Behaviour::Honest);
-            run.go_on_until_standstill();
-        }
         assert!(run.acknowledged.is_empty(), "acknowledged jobs stand still: {:?}", run.acknowledged);
         assert!(run.at_door.is_empty(), "jobs wait at the door of an idle grid");
         run.outcome
@@ -149,19 +144,10 @@ impl Run {
         }
     }
 
-    /// Whether every job that has its room in the store is too large for the fleet by itself. A shuffle is held twice.
-    fn awaits_volunteers(&self) -> bool {
-        let workers = self.grid.nodes.iter().filter(|it| !it.is_notary && it.behaviour == Behaviour::Honest);
-        let fleet_bytes: u64 = workers.map(|worker| worker.machine.disk_bytes).sum();
-        let is_too_large = |job: &JobId| 2 * self.grid.jobs[job].model.stages[0].forward_bytes > fleet_bytes;
-        let mut jobs = self.acknowledged.iter().map(|(job, _)| job);
-        jobs.clone().any(is_too_large)
-            && jobs.all(|job| is_too_large(job) || self.grid.job(*job).waits_for_room())
-    }
-
     fn step(&mut self) {
         self.grid.step();
         self.grid.age_uploads();
+        self.outcome.had_passes |= !self.grid.ledger().passes().is_empty();
         self.delete_ended_jobs();
         for (mut applicant, claim) in std::mem::take(&mut self.at_door) {
             let job = applicant.job();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::Holding;
+use assay_protocol::{Holding, PieceRange};
 
 use crate::reader::PieceName;
 
@@ -14,7 +14,7 @@ type OutputKey = (JobId, TaskId);
 /// while there is room.
 #[derive(Default)]
 pub(crate) struct SimDisk {
-    outputs: BTreeMap<OutputKey, (Root, u64)>,
+    outputs: BTreeMap<OutputKey, (Root, PieceRange, u64)>,
     kept_inputs: BTreeMap<OutputKey, (Vec<Option<PieceName>>, u64)>,
     claimed_bytes: u64,
     kept_bytes: u64,
@@ -43,22 +43,30 @@ impl SimDisk {
     }
 
     /// Holds an output in place of any other of its task. There must be room for it.
-    pub fn put(&mut self, key: OutputKey, root: Root, bytes: u64, limit: u64) {
+    pub fn put(&mut self, key: OutputKey, root: Root, kept: PieceRange, bytes: u64, limit: u64) {
         self.discard(key);
         assert!(self.claim(bytes, limit), "an output was made without room for it");
-        self.outputs.insert(key, (root, bytes));
+        self.outputs.insert(key, (root, kept, bytes));
     }
 
     pub fn output(&self, key: OutputKey) -> Option<Root> {
-        self.outputs.get(&key).map(|&(root, _)| root)
+        self.outputs.get(&key).map(|&(root, ..)| root)
+    }
+
+    /// The output's root, if these of its pieces are here.
+    pub fn output_with(&self, key: OutputKey, pieces: PieceRange) -> Option<Root> {
+        self.outputs.get(&key).filter(|(_, kept, _)| kept.covers(pieces)).map(|&(root, ..)| root)
     }
 
     pub fn holdings(&self) -> Vec<Holding> {
-        self.outputs.iter().map(|(&(job, task), &(root, _))| Holding { job, task, root }).collect()
+        self.outputs
+            .iter()
+            .map(|(&(job, task), &(root, kept, _))| Holding { job, task, root, kept })
+            .collect()
     }
 
     pub fn discard(&mut self, key: OutputKey) {
-        self.claimed_bytes -= self.outputs.remove(&key).map_or(0, |(_, bytes)| bytes);
+        self.claimed_bytes -= self.outputs.remove(&key).map_or(0, |(.., bytes)| bytes);
     }
 
     /// Keeps the pieces that were fetched for a task. Their bytes must have just been released.

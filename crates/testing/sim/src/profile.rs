@@ -314,6 +314,7 @@ impl Profile {
         FleetSize {
             workers: self.workers as u32,
             cores: self.workers as u32 * self.worker.cores,
+            disk_bytes: Some(self.worker.disk_bytes),
             lines_per_link: (self.notaries as f64 * self.notary.down_mbit / self.worker.up_mbit) as u32,
         }
     }

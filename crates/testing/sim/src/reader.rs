@@ -8,7 +8,7 @@ use assay_fetch::{
     DownlinkLoad, FetchAction, FetchPlan, HolderKind, ListedHolder, rank_input_holders, rank_output_holders,
 };
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Source, placement::INPUT_COPIES_MIN,
+    Assignment, AttemptId, AttemptKind, FailureKind, Peer, PieceRange, Source, placement::INPUT_COPIES_MIN,
     spot_check_pieces,
 };
 
@@ -89,11 +89,11 @@ impl Fetch {
         let bytes = match (self.stage, of.kind) {
             (None, _) => model.input_bytes / u64::from(model.parts),
             (_, AttemptKind::SpotCheck) => {
-                let pieces = spot_check_pieces(pipeline.pieces(of.task));
+                let pieces = spot_check_pieces(of.kept.among(pipeline.pieces(of.task)).len() as u32);
                 data.piece_bytes(of.task, pipeline.pieces(of.task) - 1) * u64::from(pieces)
             }
             (_, AttemptKind::Persist) => model.extra_bytes(of.task),
-            (_, kind) if !kind.runs_kernel() => data.output_bytes(of.task),
+            (_, kind) if !kind.runs_kernel() => data.kept_bytes(of),
             (Some(stage), _) => {
                 data.piece_bytes(TaskId::new(stage, self.first + input), pipeline.reads(of.task).piece)
             }
@@ -122,6 +122,14 @@ fn unknown_piece(root: Root, of: &Assignment, data: &JobData) -> Option<PieceFla
         kind => !kind.runs_kernel() || piece == of.pipeline.reads(of.task).piece,
     };
     data.flaws(root).find(|&(piece, flaw)| is_unknown(flaw) && is_read(piece)).map(|(_, flaw)| flaw)
+}
+
+fn pieces_read(of: &Assignment) -> PieceRange {
+    if !of.kind.runs_kernel() {
+        return of.kept;
+    }
+    let piece = of.pipeline.reads(of.task).piece;
+    PieceRange { start: piece, end: piece + 1 }
 }
 
 fn name_in(root: Root, of: &Assignment, data: &JobData) -> PieceName {
@@ -313,8 +321,8 @@ impl Sim {
     fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &SimPiece) -> bool {
         let SimAttempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
         let Some(stage) = fetch.stage else { return self.nodes[holder].is_notary };
-        let held =
-            self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
+        let output = (assignment.job, TaskId::new(stage, fetch.first + piece.input));
+        let held = self.nodes[holder].disk.output_with(output, pieces_read(assignment));
         let data = &self.jobs[&assignment.job];
         held.is_some_and(|root| {
             name_in(root, assignment, data) == piece.name && unknown_piece(root, assignment, data).is_none()

@@ -333,10 +333,9 @@ impl Sim {
                 }
             }
             Misuse::ClaimOutputs => {
-                let outputs = self
-                    .job(job)
-                    .tasks()
-                    .filter_map(|(task, it)| Some(Holding { job, task, root: it.root()? }));
+                let outputs = self.job(job).tasks().filter_map(|(task, it)| {
+                    Some(Holding { job, task, root: it.root()?, kept: Default::default() })
+                });
                 inventory.holding = outputs.collect();
                 self.send_inventory(who, inventory);
             }

@@ -83,4 +83,5 @@ fn a_job_waits_for_anothers_room_only_while_some_worker_can_run_that() {
 fn every_acknowledged_job_ends_on_small_and_unequal_disks() {
     let outcomes: Vec<_> = (0..100).map(|seed| Trial::of_seed(seed).run()).collect();
     assert!(outcomes.iter().any(|it| it.finalized > 1) && outcomes.iter().any(|it| it.failed > 0));
+    assert!(outcomes.iter().any(|it| it.had_passes));
 }

@@ -10,7 +10,7 @@ use assay_tidewater::{
 fn the_plan_for_four_times_the_full_size_is_within_what_one_job_may_hold() {
     for (workers, lines_per_link) in [(25_000, 500), (25_000, 5000), (100_000, 100_000)] {
         let bases = plan::estimate_bases(80_000_000_000_000, b"@");
-        let fleet = FleetSize { workers, cores: 4 * workers, lines_per_link };
+        let fleet = FleetSize { workers, cores: 4 * workers, lines_per_link, disk_bytes: None };
         let draft = plan::draft(Params::default(), bases, fleet, Overrides::default());
         let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
         let pipeline = plan::finish(&draft.pipeline, Overrides::default(), &parts);

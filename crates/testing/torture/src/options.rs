@@ -44,6 +44,9 @@ pub(crate) struct ClusterOptions {
     /// Slow links make small jobs last, so that faults find them in every stage
     #[arg(long, default_value = "40/10")]
     link: String,
+    /// What each worker offers. With under a 50th of --bases, the largest jobs run in passes
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<String>,
     #[arg(long, default_value = "sealed")]
     assurance: String,
     /// With a few in place of 26, a short outage shows whether its failures are counted against a job
@@ -66,6 +69,9 @@ impl ClusterOptions {
         let Self { coordinators, changes, workers, liars, link, assurance, failures_max, .. } = self;
         let trusted = if *changes { "1 --notaries 1".to_owned() } else { coordinators.to_string() };
         let nodes = format!("--coordinators {trusted} --workers {workers} --liars {liars}");
-        format!("{nodes} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}")
+        let disk = self.disk.as_ref().map_or_else(String::new, |size| format!(" --disk {size}"));
+        format!(
+            "{nodes}{disk} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}"
+        )
     }
 }

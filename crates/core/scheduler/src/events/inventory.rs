@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 
 use crate::{
     params::FORGETTINGS_MAX,
-    policy::{claims, redo::outputs, retry},
+    policy::{claims, passes, redo::outputs, retry},
     state::State,
     step::{attempts, early, prefetch},
 };
@@ -71,7 +71,7 @@ pub(super) fn take(
 pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
     let is_last = holdings.len() != Inventory::PAGE;
     let (mut ended, mut believed) = (BTreeSet::new(), Vec::new());
-    for Holding { job: id, task, root } in holdings {
+    for Holding { job: id, task, root, kept } in holdings {
         let Some(job) = ledger.running_job(id).filter(|_| !early::is_to_be_forgotten(state, ledger, id))
         else {
             ended.extend((ended.len() < FORGETTINGS_MAX).then_some(id));
@@ -82,10 +82,15 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
         else {
             continue;
         };
+        if !passes::suffices(state, job, task, kept) {
+            state.send(vec![runner], ToRunner::Discard { job: id, task });
+            continue;
+        }
         let claimant = holder.account.filter(|_| !state.task(id, task).holders.contains(&(runner, root)));
         if claimant.is_none() || claims::is_holding_plausible(state, job, task, holder, root) {
             claimant.into_iter().for_each(|_| note_claim(state, job, task, runner));
-            believed.push((id, task, root, job.task(task).output.as_ref().map_or(0, |output| output.bytes)));
+            let bytes = job.task(task).output.as_ref().map_or(0, |output| output.bytes);
+            believed.push((id, task, root, kept.share_of(bytes, job.pipeline.pieces(task))));
         }
     }
     if is_last {

@@ -27,6 +27,7 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, 
         ProposalId::Fail(_)
         | ProposalId::Grow(_)
         | ProposalId::Unrunnable
+        | ProposalId::Passes
         | ProposalId::Timing(_)
         | ProposalId::Waits
         | ProposalId::Accounts => {}
@@ -101,7 +102,7 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
         .task(task)
         .output
         .as_ref()
-        .filter(|_| attempt.kind == AttemptKind::Produce)
+        .filter(|_| attempt.kind != AttemptKind::Audit)
         .map(|output| output.bytes);
     let (started, account) = (attempt.started, attempt.account);
     if let Some(reducers) = job.pipeline.shuffled_to(task.stage) {
@@ -140,6 +141,9 @@ pub(super) fn gave_up(
         .running_job(job)
         .filter(|job| lacked_room && !(is_outage && job.waits_for_room()))
         .map(|job| eviction::on_full_disk(state, ledger, job, id));
+    if full_disk == Some(FullDisk::PassHalved) {
+        return state.end_attempt(id);
+    }
     let is_cleared = full_disk == Some(FullDisk::Cleared) && error.kind == FailureKind::DiskFull;
     if !is_cleared && !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
         return attempts::end_late_or_given_up(state, ledger, id);

@@ -163,8 +163,11 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
 /// Records that an attempt's runner now holds an output of its task. Without a size, it is that of the ledger's output.
 fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
     let AttemptState { job, task, runner, .. } = state.attempts[&id];
-    let logged = || Some(ledger.running_job(job)?.task(task).output.as_ref()?.bytes);
-    state.add_holder(job, task, runner, root, bytes.or_else(logged).unwrap_or(0));
+    let kept_bytes = ledger.running_job(job).and_then(|job| {
+        let bytes = bytes.or(job.task(task).output.as_ref().map(|output| output.bytes))?;
+        Some(state.stage(job.id, task.stage).pass.reducers.share_of(bytes, job.pipeline.pieces(task)))
+    });
+    state.add_holder(job, task, runner, root, kept_bytes.unwrap_or(0));
     let (now, soft) = (state.now, state.task_mut(job, task));
     soft.wants_copy = false;
     soft.slow_for = Duration::ZERO;

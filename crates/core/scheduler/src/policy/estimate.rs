@@ -36,6 +36,12 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     }
 }
 
+/// What one task of a stage keeps of that, in the present pass.
+pub(crate) fn kept_bytes(state: &State, job: &Job, stage: u8) -> u64 {
+    let pieces = job.pipeline.pieces(TaskId::new(stage, 0));
+    state.stage(job.id, stage).pass.reducers.share_of(output_bytes(state, job, stage), pieces)
+}
+
 /// How many times as large as the others of its stage a task is.
 pub(crate) fn size_factor(state: &State, job: &Job, id: TaskId) -> u64 {
     let stage = job.pipeline.stage(id.stage);
@@ -98,14 +104,13 @@ pub(crate) fn fuel_s(job: &Job) -> u64 {
 /// What an attempt would take of its runner.
 pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.
-    let [read, written] = [input_bytes, output_bytes].map(|bytes| {
+    let [read, written] = [input_bytes, kept_bytes].map(|bytes| {
         bytes(state, job, task.stage).saturating_mul(size_factor(state, job, task)).min(u64::MAX >> 24)
     });
-    // A kernel that sorts on disk may write its input once more. A mapper's output is there twice while its pieces are put in
-    // order. The first guess of its size has room for that.
+    // A mapper's output is there twice while its pieces are put in order. The first guess of its size has room for that.
     let is_reordered =
         job.feeds_a_shuffle(task.stage) && state.stage(job.id, task.stage).output_bytes.get().is_some();
-    let disk = read + if is_reordered { read.max(written) } else { read } + written;
+    let disk = read + if is_reordered { 2 * written } else { written };
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
         AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },
@@ -214,6 +219,8 @@ pub(crate) fn are_readers_the_cause(state: &State, job: &Job, id: TaskId) -> boo
     }
     let unserved = output.readers + state.stage(job.id, reducers).queued;
     output.credible() == 0.0
-        && 2 * unserved < job.pipeline.stage(reducers).tasks
+        && 2 * unserved
+            < state.stage(job.id, id.stage).pass.reducers.among(job.pipeline.stage(reducers).tasks).len()
+                as u32
         && demand.pieces_lacking > few * u64::from(output.readers)
 }

@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{audits, shuffle};
+use super::{audits, passes, shuffle};
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
     state::{AttemptState, RunsOn, SlotPool, State},
@@ -115,6 +115,7 @@ pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) 
     };
     let mappers = state.stage(job.id, mappers).summary;
     match job.task(id) {
+        _ if !passes::is_due(state, job, id) => false,
         task if task.status == OutputStatus::Uncommitted && kind == AttemptKind::Produce => {
             mappers.is_worth_reading
         }
@@ -131,7 +132,7 @@ pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind)
     match job.pipeline.shuffled_from(id.stage) {
         _ if kind == AttemptKind::Publish => true,
         _ if !kind.runs_kernel() => state.task(job.id, id).is_held,
-        Some(mappers) => state.stage(job.id, mappers).summary.all_available,
+        Some(mappers) => state.stage(job.id, mappers).summary.all_available && passes::is_due(state, job, id),
         None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
     }
 }
@@ -142,14 +143,15 @@ pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind)
 /// joins them. Were it pressed on a busy worker, then overloaded workers that drop out would overload the rest in turn.
 pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     match kind {
-        AttemptKind::Produce => {
-            let soft = state.task(job.id, id);
-            let can_queue_again = soft.attempts.is_empty() && state.stage(job.id, id.stage).queued > 0;
-            job.task(id).output.is_none() && (!soft.was_tried || can_queue_again)
+        AttemptKind::Produce | AttemptKind::Restore => {
+            let (soft, stage) = (state.task(job.id, id), state.stage(job.id, id.stage));
+            let can_queue_again = soft.attempts.is_empty() && stage.queued > 0;
+            let is_unmade = job.task(id).output.is_none() || stage.pass.unmade.contains(&id.index);
+            is_unmade && (!soft.was_tried || can_queue_again)
         }
         AttemptKind::Adjudicate => job.pipeline.stage(id.stage).proof_method == ProofMethod::NotaryRun,
         AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Copy | AttemptKind::Prefetch => true,
-        AttemptKind::Audit | AttemptKind::Restore | AttemptKind::SpotCheck | AttemptKind::Publish => false,
+        AttemptKind::Audit | AttemptKind::SpotCheck | AttemptKind::Publish => false,
     }
 }
 

@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, reach, shares, shuffle, tiny};
+use super::{estimate, eviction, inflow, passes, reach, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -69,8 +69,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
     if is_routine && tiny::has_enough_attempts(state, job, task.stage, kind) {
         return Placement::Wait;
     }
-    let shares =
-        state.stage(job.id, task.stage).shares.filter(|_| is_routine && kind == AttemptKind::Produce);
+    let shares = state.stage(job.id, task.stage).shares.filter(|_| queued.is_first_try());
     let search = PlacementSearch {
         state,
         job,
@@ -168,7 +167,9 @@ impl<'a> PlacementSearch<'a> {
 
     fn has_disk(&self, runner: &RunnerState) -> bool {
         // A notary shares its disk with the store, so only a write can tell what is free there.
-        let bytes = if runner.is_notary() { 0 } else { self.cost.disk + self.kept_for_mappers_bytes };
+        let kept = self.kept_for_mappers_bytes
+            + passes::kept_for_reader_bytes(self.state, self.job, self.task.stage, runner);
+        let bytes = if runner.is_notary() { 0 } else { self.cost.disk + kept };
         eviction::has_room(self.state, self.job, runner, bytes)
     }
 
@@ -251,7 +252,9 @@ impl<'a> PlacementSearch<'a> {
 
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
-        let is_stalled = state.stage(job.id, task.stage).making == 0 || !self.is_routine;
+        // Repairs do not wait for that, unless passes keep every disk full.
+        let is_urgent = !self.is_routine && !state.jobs[&job.id].has_passes();
+        let is_stalled = state.stage(job.id, task.stage).making == 0 || is_urgent;
         let is_last_resort = || {
             state
                 .fleet

@@ -13,7 +13,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, eviction, reach, shuffle};
+use super::{estimate, eviction, passes, reach, shuffle};
 use crate::{
     params::{MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
@@ -69,7 +69,12 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
     let takes_everybody = reach::needs_everybody(state, job) || reach::is_passing_cheap(state);
     let is_able = |worker: &&RunnerState| {
         !worker.is_on_probation
-            && eviction::has_room(state, job, worker, cost.disk)
+            && eviction::has_room(
+                state,
+                job,
+                worker,
+                cost.disk + passes::kept_for_reader_bytes(state, job, stage, worker),
+            )
             && (takes_everybody || worker.is_connectable())
     };
     let able = state.fleet.ranked(job.id, pool).filter(is_able);

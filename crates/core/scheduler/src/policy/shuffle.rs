@@ -41,7 +41,7 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
 /// What a reducer must leave of a worker's disk to the mappers that have yet to start. It could not finish without them.
 pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> u64 {
     let Some(mappers) = job.pipeline.shuffled_from(reducers) else { return 0 };
-    let started = job.counts(mappers).committed + state.stage(job.id, mappers).making;
+    let started = made(state, job, mappers) + state.stage(job.id, mappers).making;
     let left = u64::from(job.expected_tasks(mappers).saturating_sub(started));
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1) as u64;
     let cost = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce);
@@ -49,10 +49,15 @@ pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> 
     (cost.disk * left.min(workers) + cost.uplink * left.saturating_sub(workers)) / workers
 }
 
+/// How many of a stage's mappers have been run for the present pass, even if their outputs were later lost.
+pub(crate) fn made(state: &State, job: &Job, mappers: u8) -> u32 {
+    job.counts(mappers).committed.saturating_sub(state.stage(job.id, mappers).pass.unmade.len() as u32)
+}
+
 /// Whether reducers should start. Tiny pieces that are fetched as they are made cost a request or even a dial each.
 /// Fetched at the end they come by the dozen, and take no time worth overlapping.
 pub(crate) fn is_worth_reading(state: &State, job: &Job, stage: u8) -> bool {
-    let committed = job.counts(stage).committed;
+    let committed = made(state, job, stage);
     job.is_every_task(stage, committed) || committed > 0 && !has_tiny_pieces(state, job, stage)
 }
 

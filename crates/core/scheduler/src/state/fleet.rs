@@ -47,6 +47,7 @@ pub(crate) struct FleetDisks {
     pub workers: u64,
     pub total_bytes: u64,
     pub largest_bytes: u64,
+    pub median_bytes: u64,
 }
 
 /// The cores of the runners that take work, as far as they are believed.
@@ -120,13 +121,16 @@ impl FleetState {
 
     /// It visits every runner.
     pub fn disks(&self) -> FleetDisks {
-        let mut disks = FleetDisks::default();
-        for worker in self.iter().filter(|runner| runner.serves(SlotPool::Narrow)) {
-            disks.workers += 1;
-            disks.total_bytes = disks.total_bytes.saturating_add(worker.disk_bytes);
-            disks.largest_bytes = disks.largest_bytes.max(worker.disk_bytes);
+        let workers = self.iter().filter(|runner| runner.serves(SlotPool::Narrow));
+        let mut disks: Vec<_> = workers.map(|worker| worker.disk_bytes).collect();
+        let Some(&largest_bytes) = disks.iter().max() else { return FleetDisks::default() };
+        let count = disks.len();
+        FleetDisks {
+            workers: count as u64,
+            total_bytes: disks.iter().copied().fold(0, u64::saturating_add),
+            largest_bytes,
+            median_bytes: *disks.select_nth_unstable(count / 2).1,
         }
-        disks
     }
 
     /// It visits every runner.

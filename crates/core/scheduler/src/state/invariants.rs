@@ -47,8 +47,7 @@ impl State {
                 running[attempt.pool as usize] += 1;
                 attempt.reading.iter().for_each(|it| it.add_to(&mut demands[usize::from(it.stage)]));
             }
-            let first_tries =
-                job.queues.iter().flatten().filter(|it| it.is_routine && it.kind == AttemptKind::Produce);
+            let first_tries = job.queues.iter().flatten().filter(|it| it.is_first_try());
             let counted = [
                 stage.tasks.iter().filter(|task| task.available).count(),
                 stage.tasks.iter().filter(|task| task.wants_inputs).count(),

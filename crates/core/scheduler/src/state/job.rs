@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    Absence, Admission, AttemptState, Demand, POOLS, Place, Principal, SlotPool, Waits,
+    Absence, Admission, AttemptState, Demand, POOLS, Pass, Place, Principal, SlotPool, Waits,
     meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
@@ -82,6 +82,11 @@ impl Queued {
     pub fn urgent(task: TaskId, kind: AttemptKind) -> Self {
         Self { is_routine: false, stage: task.stage, tag: Duration::ZERO, task, kind }
     }
+
+    /// Whether it is the first try at a task, or at a mapper in a later pass.
+    pub fn is_first_try(self) -> bool {
+        self.is_routine && matches!(self.kind, AttemptKind::Produce | AttemptKind::Restore)
+    }
 }
 
 /// One stage of a running job.
@@ -122,6 +127,7 @@ pub(crate) struct StageState {
     pub shares: Option<Apportionment>,
     /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.
     pub all_committed: Option<Duration>,
+    pub pass: Pass,
     /// What its readers across a shuffle last saw of it.
     pub summary: StageSummary,
     /// Outputs whose holders or root have changed since their readers were told, and when those were last told.
@@ -261,6 +267,10 @@ impl JobState {
         self.place = fresh.place;
     }
 
+    pub fn has_passes(&self) -> bool {
+        self.stages.iter().any(|stage| stage.pass.is_partial())
+    }
+
     /// Lets every task that was backing off be tried at once.
     pub fn forget_back_offs(&mut self) {
         for task in self.stages.iter_mut().flat_map(|stage| &mut stage.tasks) {
@@ -288,15 +298,20 @@ impl JobState {
         let tag = self.task(task).read_tag.filter(|_| is_ordered_read(kind)).unwrap_or_default();
         let queued = Queued { is_routine, stage: task.stage, tag, task, kind };
         let is_new = self.queues[pool as usize].insert(queued);
-        self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && kind == AttemptKind::Produce);
+        self.stage_mut(task.stage).queued += u32::from(is_new && queued.is_first_try());
     }
 
     pub fn dequeue(&mut self, pool: SlotPool, queued: Queued) {
-        let was_first_try = queued.is_routine && queued.kind == AttemptKind::Produce;
         let was_there = self.queues[pool as usize].remove(&queued);
         let stage = self.stage_mut(queued.task.stage);
-        stage.queued -= u32::from(was_there && was_first_try);
+        stage.queued -= u32::from(was_there && queued.is_first_try());
         stage.read_order.advance_to(queued.tag);
+    }
+
+    /// Takes these stages' needs out of the queues. Their tasks must then be reconsidered.
+    pub fn empty_queues_of(&mut self, stages: std::ops::Range<u8>) {
+        self.queues.iter_mut().for_each(|queue| queue.retain(|it| !stages.contains(&it.task.stage)));
+        stages.for_each(|stage| self.stage_mut(stage).queued = 0);
     }
 
     pub(super) fn count_attempt(&mut self, attempt: &AttemptState) {

@@ -285,6 +285,12 @@ impl RunnerState {
         self.holdings.range((job, TaskId::new(0, 0))..).next().is_some_and(|(&(of, _), _)| of == job)
     }
 
+    /// The size of its outputs of one stage.
+    pub fn held_bytes_of(&self, job: JobId, stage: u8) -> u64 {
+        let outputs = (job, TaskId::new(stage, 0))..=(job, TaskId::new(stage, u32::MAX));
+        self.holdings.range(outputs).map(|(_, bytes)| bytes).sum()
+    }
+
     pub(super) fn hold(&mut self, job: JobId, task: TaskId, bytes: u64) {
         // The size is the worker's own claim, and must not overflow the sum.
         let bytes = bytes.min(u64::MAX >> 20);

@@ -66,7 +66,7 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool, share: Share) -> bo
     let first = state.jobs[&job.id].queues[pool as usize].first().copied();
     let Some(queued) = first.filter(|&it| is_allowed(state, job, pool, it)) else { return false };
     let Queued { task, kind, .. } = queued;
-    if state.stage(job.id, task.stage).shares.is_none() && queued.is_routine && kind == AttemptKind::Produce {
+    if state.stage(job.id, task.stage).shares.is_none() && queued.is_first_try() {
         let is_apportioned = shares::is_apportioned(state, job, task.stage);
         state.stage_mut(job.id, task.stage).shares =
             is_apportioned.then(|| shares::apportion(state, job, task.stage));
@@ -122,6 +122,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         pipeline: job.assigned_pipeline().clone(),
         awaits_close: !job.can_finish(task),
         sources,
+        kept: state.stage(job.id, task.stage).pass.reducers,
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,

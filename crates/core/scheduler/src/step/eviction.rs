@@ -6,7 +6,7 @@ use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, FailureKind, ToRunner};
 
 use crate::{
-    policy::{eviction, retry},
+    policy::{eviction, passes, retry},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
 };
 
@@ -19,6 +19,8 @@ pub(crate) enum FullDisk {
     FitsElsewhere,
     /// Earlier jobs, or earlier attempts of its own, will make room as they end.
     RoomToCome,
+    /// Its job's pass took too much of the disks, and a narrower one has begun.
+    PassHalved,
     /// The job does not fit, even by itself.
     Outgrown,
 }
@@ -32,6 +34,7 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         make_room(state, ledger, runner, job.id, cost.disk);
     }
     let attempt = &state.attempts[&id];
+    let is_making = attempt.is_making();
     let on = state.fleet.get(runner).expect("only a runner that is here has attempts");
     let meaning = if was_cleared_during(state, id) {
         FullDisk::Cleared
@@ -40,16 +43,27 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
     } else if eviction::is_room_to_come(state, job, attempt, on) {
         FullDisk::RoomToCome
     } else {
-        FullDisk::Outgrown
+        let halved = passes::halved_for(state, job, attempt);
+        let has_passes = halved.is_some() || state.jobs[&job.id].has_passes();
+        if has_passes && passes::may_fit_later(state, job, attempt) {
+            FullDisk::FitsElsewhere
+        } else if let Some((mappers, half)) = halved {
+            super::passes::begin(state, job, mappers, half);
+            FullDisk::PassHalved
+        } else {
+            FullDisk::Outgrown
+        }
     };
     match (meaning, pool) {
         (FullDisk::Outgrown, SlotPool::Notary) => {
             // Volunteers may have joined since it was left to the notaries.
-            state.task_mut(job.id, task).runs_on = RunsOn::Workers;
+            let soft = state.task_mut(job.id, task);
+            soft.runs_on = RunsOn::Workers;
+            soft.failures = 0;
             hand_back_to_workers(state, job, runner);
             count_refusal(state, job.id, runner);
         }
-        (FullDisk::Outgrown, _) if kind.runs_kernel() && attempt.is_making() => {
+        (FullDisk::Outgrown, _) if is_making => {
             state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
             state.job_mut(job.id).tasks_left_to_notaries += 1;
         }

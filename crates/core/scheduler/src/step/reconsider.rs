@@ -171,11 +171,12 @@ fn review_shuffles(state: &mut State, job: &Job) {
     for at in (0..job.stages.len() as u8).filter(|&at| job.feeds_a_shuffle(at)) {
         let (now, counts, is_worth_reading) =
             (state.now, job.counts(at), shuffle::is_worth_reading(state, job, at));
+        let all_committed = job.is_every_task(at, shuffle::made(state, job, at));
         let soft = state.stage_mut(job.id, at);
-        soft.all_committed = soft.all_committed.or(job.is_every_task(at, counts.committed).then_some(now));
+        soft.all_committed = soft.all_committed.or(all_committed.then_some(now));
         let summary = StageSummary {
             is_worth_reading: is_worth_reading || soft.summary.is_worth_reading,
-            all_committed: job.is_every_task(at, counts.committed),
+            all_committed,
             all_current: job.is_every_task(at, counts.current),
             all_available: job.is_every_task(at, soft.available),
             all_proven: job.is_every_task(at, counts.proven),

@@ -27,7 +27,8 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     }
     for job in state.active_jobs(ledger) {
         let stages = 0..job.stages.len() as u8;
-        if state.is_admitted(job.id) {
+        // A pass is planned for all of every disk, which leaves no room for twins.
+        if state.is_admitted(job.id) && !state.jobs[&job.id].has_passes() {
             stages.clone().filter(|&it| job.feeds_a_shuffle(it)).for_each(|it| place_twins(state, job, it));
         }
         if retry::are_notaries_out(state, job.id) {

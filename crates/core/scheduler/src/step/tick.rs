@@ -9,7 +9,7 @@ use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
     policy::{eviction, inflow, needs, sybils},
-    state::{AttemptState, RunnerState, State},
+    state::{AttemptState, JobState, RunnerState, State},
     throughput::measure,
 };
 
@@ -39,8 +39,12 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
     let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));
     state.send(released, ToRunner::Released);
-    for id in those(state, &eviction::is_short_of_disk) {
-        discard_spare_copies(state, ledger, id, eviction::is_short_of_disk);
+    // A pass is planned for all of every disk.
+    let has_passes = state.jobs.values().any(JobState::has_passes);
+    let is_short =
+        |runner: &RunnerState| eviction::is_short_of_disk(runner) || has_passes && !runner.is_notary();
+    for id in those(state, &is_short) {
+        discard_spare_copies(state, ledger, id, is_short);
     }
     probation::tick(state);
     for (id, is_over_limit) in sybils::changes(state, ledger) {

@@ -73,6 +73,7 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage, view.jobs[&job.id].uploads_in_the_way_bytes));
     }
+    reasons.splice(..0, view.jobs.get(&job.id).and_then(name_pass));
     if let Some(shortage) = view.jobs.get(&job.id).and_then(name_shortage) {
         reasons.insert(0, shortage.into());
     }
@@ -121,6 +122,16 @@ fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
             if jobs_to_wait_for == 1 { "has" } else { "have" }
         )
     })
+}
+
+fn name_pass(job: &JobActivity) -> Option<String> {
+    let pass = job.stages.iter().find_map(|stage| stage.pass)?;
+    Some(format!(
+        "The volunteers' disks cannot hold the job's whole shuffle, so it runs in passes, each of which reads the input again. \
+         This one is for reducers {} to {}. More volunteers, or more disk for each, would make fewer passes.",
+        pass.start,
+        pass.end - 1
+    ))
 }
 
 fn name_shortage(job: &JobActivity) -> Option<&'static str> {

@@ -163,6 +163,7 @@ impl Term {
             forwarded_bytes,
             notary_rate,
             typical_uplink,
+            typical_disk_bytes,
             ..
         } = self.scheduler.activity();
         let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
@@ -176,6 +177,7 @@ impl Term {
                 notaries: notaries.into(),
                 notary_bytes_per_second: notary_rate,
                 uplink_bytes_per_second: typical_uplink,
+                disk_bytes: typical_disk_bytes,
                 reach: FleetReach { open, punchable, symmetric, no_udp },
                 forwarded_bytes,
             },

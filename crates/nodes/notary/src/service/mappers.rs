@@ -5,7 +5,7 @@
 //!
 //! Neither convicts anybody. They only say whose task a notary should run.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use assay_commitment::{Piece, PieceTable};
 use assay_dataflow::TaskId;
@@ -28,7 +28,7 @@ const OUTLIER_FACTOR: u64 = 4;
 
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
-        let Assignment { job, task, tally_round, .. } = *attempt.assignment();
+        let Assignment { job, task, tally_round, kept, .. } = *attempt.assignment();
         let (job, keys) = (self.job_of_mapper(job, task.index).await?, self.tally_keys(job, tally_round)?);
         let (expected, program) =
             (self.implied_by_mapper(&job, &keys, task.index).await?, attempt.program().await?);
@@ -42,8 +42,9 @@ impl Notary {
                 .map(|(to, &expected)| seal.input_bytes_max(to, expected));
             table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
         };
-        let wanted =
-            |table: &PieceTable| if fits(table) { draw(table, expected.len(), &keys) } else { Vec::new() };
+        let wanted = |table: &PieceTable| {
+            if fits(table) { draw(table, kept.among(expected.len() as u32), &keys) } else { Vec::new() }
+        };
         let FetchedOutput { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
         let found = tally_each(attempt, &keys, drawn.clone(), pieces.into()).await?;
         let passed = fits(&table)
@@ -81,11 +82,12 @@ fn matches_expected(found: Option<Tally>, expected: Tally) -> bool {
     found.is_some_and(|found| found.has_same_runs(expected))
 }
 
-/// The pieces that a spot check reads. They are among those for the `reducers`: a witness may follow them, and has no tally.
-fn draw(table: &PieceTable, reducers: usize, keys: &TallyKeys) -> Vec<u32> {
-    let (places, rng) =
-        (0..table.0.len().min(reducers) as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
-    let mut drawn = places.clone().sample(rng, spot_check_pieces(places.end) as usize);
+/// The pieces that a spot check reads. They are among those for the `reducers` of the present pass, since the holder has
+/// no others. A witness may follow them, and has no tally.
+fn draw(table: &PieceTable, reducers: Range<u32>, keys: &TallyKeys) -> Vec<u32> {
+    let places = reducers.start..reducers.end.min(table.0.len() as u32);
+    let rng = &mut StdRng::from_seed(keys.spot_check_seed(table.root()));
+    let mut drawn = places.clone().sample(rng, spot_check_pieces(places.len() as u32) as usize);
     let bytes = |at: &u32| table.0[*at as usize].bytes;
     let measure = drawn.iter().map(bytes).max().unwrap_or(0);
     drawn.extend(places.max_by_key(bytes).filter(|largest| bytes(largest) / OUTLIER_FACTOR > measure));
@@ -128,7 +130,7 @@ mod tests {
 
     /// What a notary with this tally secret reads.
     fn drawn(table: &PieceTable, secret: u8) -> Vec<u32> {
-        draw(table, table.0.len(), &TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
+        draw(table, 0..table.0.len() as u32, &TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
     }
 
     #[test]
@@ -144,7 +146,7 @@ mod tests {
     fn a_mappers_witness_is_never_drawn() {
         let (mut table, keys) = (table(3), TallyKeys::new(&TallySecret(Hash([0; 32])), JobId(1), 0));
         table.0[2].bytes = 1 << 30;
-        assert!(draw(&table, 2, &keys).iter().all(|&piece| piece < 2));
+        assert!(draw(&table, 0..2, &keys).iter().all(|&piece| piece < 2));
     }
 
     #[test]

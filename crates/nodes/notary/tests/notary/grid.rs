@@ -245,6 +245,7 @@ impl Grid {
             diagnose: kind == AttemptKind::Adjudicate,
             is_adjudicated: self.is_adjudicated,
             granted_bytes: self.granted_bytes,
+            kept: Default::default(),
             attachment_holders: Vec::new(),
             plan: Default::default(),
         }

@@ -25,7 +25,7 @@ use std::{
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
-use assay_protocol::Holding;
+use assay_protocol::{Holding, PieceRange};
 
 pub(crate) use self::output::NotKept;
 use self::{
@@ -43,8 +43,10 @@ use crate::{Limits, error::StepError, programs::ProgramCache};
 /// Outputs up to this size are appended to a log that their job shares. Nearly all of a job's 400,000 are so small, and
 /// creating a file would cost more than writing one.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
-/// A log is freed only when its job ends, and a notary must be able to give an output's room to the store before then.
+/// A notary must be able to give an output's room to the store at once, so it logs next to nothing.
 const NOTARY_LOGGED_BYTES_MAX: u64 = 256;
+/// A log is deleted only when none of its outputs is left, so it takes about one part in this many of the disk at most.
+const LOG_DISK_ONE_IN: u64 = 256;
 const WRITE_BYTES: usize = 256 << 10;
 /// A runner has far fewer tasks than this whose inputs may yet change.
 const INPUT_CACHES_MAX: usize = 256;
@@ -137,16 +139,9 @@ impl OutputStore {
 
     /// Takes in the outputs of a file that an earlier process wrote.
     fn adopt(&self, path: PathBuf) {
-        let mut records = record::scan(&path).into_iter().flatten().peekable();
+        let records = record::scan(&path).into_iter().flatten();
         let bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
         let file = RecordFile::new(path, self.disk.allocate_unchecked(bytes));
-        match records.peek() {
-            None => file.delete_on_drop(),
-            Some((header, _)) if file.is_log() => {
-                self.job_outputs(header.job).logs.lock().unwrap().all.push(file.clone())
-            }
-            Some(_) => {}
-        }
         for (header, offset) in records {
             self.job_outputs(header.job).insert(HeldOutput::new(
                 header,
@@ -203,7 +198,12 @@ impl OutputStore {
         let mut holdings = Vec::new();
         for (&job, job_outputs) in jobs.iter() {
             let outputs = job_outputs.outputs.lock().unwrap();
-            holdings.extend(outputs.iter().map(|(&task, output)| Holding { job, task, root: output.root() }));
+            holdings.extend(outputs.iter().map(|(&task, output)| Holding {
+                job,
+                task,
+                root: output.root(),
+                kept: output.kept(),
+            }));
         }
         holdings
     }
@@ -305,29 +305,29 @@ impl OutputStore {
         pieces: Vec<Piece>,
     ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let header = RecordHeader { job: job_outputs.job, task, made_from, table, omitted: 0, layout: None };
+        let header =
+            RecordHeader { made_from, ..RecordHeader::new(job_outputs.job, task, table, PieceRange::ALL) };
         Ok(job_outputs.insert(self.write_output(job_outputs, header, pieces)?))
     }
 
     /// Holds an output that another runner made, unless the task has a different one here that is not `superseded`. Blocks.
     ///
-    /// Of the last `omitted` pieces it keeps only the names. Asking for one of those is like finding it damaged: the output
+    /// `pieces` are the `kept` ones. Asking for another is like finding it damaged: the output
     /// is given up, so that the task is run again if it is needed whole.
     pub fn put_fetched(
         &self,
         job_outputs: &JobOutputs,
         task: TaskId,
+        table: Arc<PieceTable>,
+        kept: PieceRange,
         pieces: Vec<Piece>,
-        omitted: usize,
         superseded: Option<Root>,
     ) -> io::Result<Arc<HeldOutput>> {
-        let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let suffices = |held: &Arc<HeldOutput>| held.root() == table.root() && held.omitted() == omitted;
+        let suffices = |held: &Arc<HeldOutput>| held.root() == table.root() && held.kept() == kept;
         if let Some(held) = job_outputs.get(task).filter(suffices) {
             return Ok(held);
         }
-        let header =
-            RecordHeader { job: job_outputs.job, task, made_from: None, table, omitted, layout: None };
+        let header = RecordHeader::new(job_outputs.job, task, table, kept);
         let output = self.write_output(job_outputs, header, pieces)?;
         Ok(job_outputs.insert_over(superseded, output).ok_or(StepError::Overtaken)?)
     }
@@ -336,9 +336,8 @@ impl OutputStore {
         &self,
         job_outputs: &JobOutputs,
         header: RecordHeader,
-        mut pieces: Vec<Piece>,
+        pieces: Vec<Piece>,
     ) -> io::Result<HeldOutput> {
-        pieces.truncate(header.held().len());
         let (file, offset) =
             self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
         let memory = self.output_memory.allocate(header.held_bytes());
@@ -367,22 +366,19 @@ impl OutputStore {
             to.write_all(&record).and_then(|()| pieces(&mut to)).and_then(|()| to.flush())
         });
         file.allocation.lock().unwrap().note_written();
-        written.inspect_err(|_| file.delete_on_drop())?;
+        written?;
         Ok((file, header_bytes))
     }
 
     fn append(&self, job_outputs: &JobOutputs, record: &[u8]) -> io::Result<(Arc<RecordFile>, u64)> {
-        let mut logs = job_outputs.logs.lock().unwrap();
+        let mut open = job_outputs.log.lock().unwrap();
         let (log, start) =
-            logs.open.clone().unwrap_or_else(|| (self.new_file("log", self.disk.allocate_unchecked(0)), 0));
-        if logs.open.is_none() {
-            logs.all.push(log.clone());
-            logs.open = Some((log.clone(), 0));
-        }
+            open.get_or_insert_with(|| (self.new_file("log", self.disk.allocate_unchecked(0)), 0)).clone();
         let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(&*log)?;
         file.seek(SeekFrom::Start(start))?;
         file.write_all(record)?;
-        logs.open = Some((log.clone(), start + record.len() as u64));
+        let end = start + record.len() as u64;
+        *open = (end < self.disk.limit() / LOG_DISK_ONE_IN).then(|| (log.clone(), end));
         Ok((log, start))
     }
 

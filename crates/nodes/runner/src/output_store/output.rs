@@ -13,6 +13,8 @@ use std::{
 use assay_commitment::{Extent, Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 
+use assay_protocol::PieceRange;
+
 use super::{
     budget::{Allocation, ByteBudget},
     record::{RecordFile, RecordHeader},
@@ -33,7 +35,7 @@ pub struct HeldOutput {
     job: JobId,
     task: TaskId,
     made_from: Option<Hash>,
-    omitted: usize,
+    kept: PieceRange,
     root: Root,
     file: Arc<RecordFile>,
     index: Index,
@@ -43,7 +45,7 @@ pub struct HeldOutput {
 enum Index {
     InMemory {
         header: RecordHeader,
-        /// Each piece's offset in the file, and the piece itself once it has been checked.
+        /// Each held piece's offset in the file, and the piece itself once it has been checked.
         pieces: Vec<(u64, OnceLock<Piece>)>,
         /// For the index if it is counted, and for the pieces if they are in memory as well.
         _memory: [Option<Allocation>; 2],
@@ -69,7 +71,8 @@ impl HeldOutput {
         memory: Option<Allocation>,
         index_memory: &ByteBudget,
     ) -> Self {
-        let RecordHeader { job, task, made_from, omitted, .. } = header;
+        let RecordHeader { job, task, made_from, kept, .. } = header;
+        file.add_output();
         let (root, count) = (header.table.root(), header.table.0.len());
         let ranges: usize = header.layout.iter().flatten().map(|ranges| size_of_val(&**ranges)).sum();
         let counted = (count > PIECES_UNCOUNTED_MAX)
@@ -88,7 +91,7 @@ impl HeldOutput {
             pieces.extend(offsets(&header, offset).map(locate));
             Index::InMemory { header, pieces, _memory: [counted.flatten(), memory] }
         };
-        Self { job, task, made_from, omitted, root, file, index }
+        Self { job, task, made_from, kept: kept.unwrap_or_default(), root, file, index }
     }
 
     /// The job that it belongs to.
@@ -136,14 +139,15 @@ impl HeldOutput {
         self.made_from
     }
 
-    pub(crate) fn omitted(&self) -> usize {
-        self.omitted
+    /// Which of its pieces are here.
+    pub fn kept(&self) -> PieceRange {
+        self.kept
     }
 
     /// The piece, if it has been checked already, so that returning it does not block.
     pub(crate) fn ready(&self, index: u32) -> Option<&Piece> {
         let Index::InMemory { pieces, .. } = &self.index else { return None };
-        pieces.get(index as usize)?.1.get()
+        pieces.get(index.checked_sub(self.kept.start)? as usize)?.1.get()
     }
 
     /// One of its pieces, if its name fits. Unless it is [`ready`](Self::ready), this blocks while the piece is read and
@@ -161,7 +165,8 @@ impl HeldOutput {
             }
             Index::OnDisk(at) => {
                 let header = self.read_header(at)?;
-                let read = || self.check(&header, index, offsets(&header, at.end).nth(index));
+                let offset = self.place_of(index).and_then(|place| offsets(&header, at.end).nth(place));
+                let read = || self.check(&header, index, offset);
                 is_named(&header.table).then(read).transpose()
             }
         }
@@ -176,9 +181,16 @@ impl HeldOutput {
             Index::OnDisk(at) => {
                 let header = self.read_header(at)?;
                 let mut offsets = offsets(&header, at.end);
-                (0..header.table.0.len()).map(|index| self.check(&header, index, offsets.next())).collect()
+                let read =
+                    |index| self.check(&header, index, self.place_of(index).and_then(|_| offsets.next()));
+                (0..header.table.0.len()).map(read).collect()
             }
         }
+    }
+
+    /// Where a piece is among those that are held.
+    fn place_of(&self, index: usize) -> Option<usize> {
+        index.checked_sub(self.kept.start as usize)
     }
 
     fn checked(
@@ -187,7 +199,9 @@ impl HeldOutput {
         pieces: &[(u64, OnceLock<Piece>)],
         index: usize,
     ) -> io::Result<Piece> {
-        let Some((offset, checked)) = pieces.get(index) else { return self.check(header, index, None) };
+        let Some((offset, checked)) = self.place_of(index).and_then(|place| pieces.get(place)) else {
+            return self.check(header, index, None);
+        };
         if let Some(piece) = checked.get() {
             return Ok(piece.clone());
         }
@@ -203,11 +217,9 @@ impl HeldOutput {
         Piece::verify_file(header.table.0[index], at)
     }
 
-    /// Has its file deleted once nobody reads it, unless other outputs share that file.
+    /// Has its file deleted once nobody reads it, unless other outputs still share that file.
     fn retire(&self) {
-        if !self.file.is_log() {
-            self.file.delete_on_drop();
-        }
+        self.file.retire_output();
     }
 }
 
@@ -216,21 +228,14 @@ impl HeldOutput {
 pub struct JobOutputs {
     pub(super) job: JobId,
     pub(super) outputs: Mutex<HashMap<TaskId, Arc<HeldOutput>>>,
-    pub(super) logs: Mutex<Logs>,
+    /// The file to which its small outputs are being added, and its length.
+    pub(super) log: Mutex<Option<(Arc<RecordFile>, u64)>>,
     pub(super) forgotten: AtomicBool,
-}
-
-/// The files in which a job's small outputs are kept.
-#[derive(Default)]
-pub(super) struct Logs {
-    pub all: Vec<Arc<RecordFile>>,
-    /// The log being added to, and its length.
-    pub open: Option<(Arc<RecordFile>, u64)>,
 }
 
 impl JobOutputs {
     pub(super) fn new(job: JobId) -> Self {
-        Self { job, outputs: Mutex::default(), logs: Mutex::default(), forgotten: AtomicBool::new(false) }
+        Self { job, outputs: Mutex::default(), log: Mutex::default(), forgotten: AtomicBool::new(false) }
     }
 
     pub fn get(&self, task: TaskId) -> Option<Arc<HeldOutput>> {
@@ -275,10 +280,8 @@ impl JobOutputs {
 
 impl Drop for JobOutputs {
     fn drop(&mut self) {
-        let outputs = self.outputs.get_mut().unwrap();
-        if self.forgotten.load(Relaxed) || outputs.is_empty() {
-            outputs.values().for_each(|output| output.retire());
-            self.logs.get_mut().unwrap().all.iter().for_each(|log| log.delete_on_drop());
+        if self.forgotten.load(Relaxed) {
+            self.outputs.get_mut().unwrap().values().for_each(|output| output.retire());
         }
     }
 }

@@ -10,12 +10,13 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, TaskId};
+use assay_protocol::PieceRange;
 use serde::{Deserialize, Serialize};
 
 use super::budget::Allocation;
@@ -34,8 +35,8 @@ pub struct RecordHeader {
     /// checksum.
     pub made_from: Option<Hash>,
     pub table: Arc<PieceTable>,
-    /// How many of the table's last pieces were left out.
-    pub omitted: usize,
+    /// Present if only some of the table's pieces follow.
+    pub kept: Option<PieceRange>,
     /// Present if the pieces have bytes in common, which are stored once.
     pub layout: Option<SharedLayout>,
 }
@@ -47,9 +48,20 @@ pub type SharedLayout = Vec<Arc<[Range<u64>]>>;
 pub const LAYOUT_RANGES_MAX: usize = 65_536;
 
 impl RecordHeader {
-    /// The names of the pieces that follow the header.
+    pub fn new(job: JobId, task: TaskId, table: Arc<PieceTable>, kept: PieceRange) -> Self {
+        let kept = Some(kept).filter(|&kept| kept != PieceRange::ALL);
+        Self { job, task, made_from: None, table, kept, layout: None }
+    }
+
+    /// Where in the table the pieces are that follow the header.
+    pub fn held_places(&self) -> Range<usize> {
+        let Range { start, end } = self.kept.unwrap_or_default().among(self.table.0.len() as u32);
+        start as usize..end as usize
+    }
+
+    /// Their names.
     pub fn held(&self) -> &[PieceRef] {
-        &self.table.0[..self.table.0.len().saturating_sub(self.omitted)]
+        &self.table.0[self.held_places()]
     }
 
     /// The bytes that they take on disk.
@@ -110,29 +122,24 @@ pub fn scan(path: &Path) -> io::Result<impl Iterator<Item = (RecordHeader, u64)>
     Ok(std::iter::from_fn(next).fuse())
 }
 
-/// A file of records. It outlives the process, unless [`delete_on_drop`](Self::delete_on_drop) has been called.
+/// A file of records. It outlives the process, unless all its outputs have been retired.
 pub struct RecordFile {
     path: PathBuf,
     pub allocation: Mutex<Allocation>,
-    is_deleted_on_drop: AtomicBool,
+    outputs: AtomicUsize,
 }
 
 impl RecordFile {
     pub fn new(path: PathBuf, allocation: Allocation) -> Arc<Self> {
-        Arc::new(Self {
-            path,
-            allocation: Mutex::new(allocation),
-            is_deleted_on_drop: AtomicBool::new(false),
-        })
+        Arc::new(Self { path, allocation: Mutex::new(allocation), outputs: AtomicUsize::new(0) })
     }
 
-    pub fn delete_on_drop(&self) {
-        self.is_deleted_on_drop.store(true, Relaxed);
+    pub fn add_output(&self) {
+        self.outputs.fetch_add(1, Relaxed);
     }
 
-    /// A log holds many small outputs, and stays until their job is over. Any other file holds one output.
-    pub fn is_log(&self) -> bool {
-        self.path.extension().is_some_and(|extension| extension == "log")
+    pub fn retire_output(&self) {
+        self.outputs.fetch_sub(1, Relaxed);
     }
 }
 
@@ -144,7 +151,7 @@ impl AsRef<Path> for RecordFile {
 
 impl Drop for RecordFile {
     fn drop(&mut self) {
-        if *self.is_deleted_on_drop.get_mut() {
+        if *self.outputs.get_mut() == 0 {
             let _ = fs::remove_file(&self.path);
         }
     }
@@ -160,7 +167,7 @@ mod tests {
         #[test]
         fn damage_loses_records_and_never_changes_one(at: usize, flip in 1..=255u8, cut: bool) {
             let table = Arc::new(PieceTable(vec![PieceRef::of(b"one"), PieceRef::of(b"two")]));
-            let header = RecordHeader { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0, layout: None };
+            let header = RecordHeader { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, kept: None, layout: None };
             let mut bytes = [&header.encode()[..], b"onetwo"].concat().repeat(3);
             let (at, record_bytes) = (at % bytes.len(), bytes.len() / 3);
             if cut { bytes.truncate(at) } else { bytes[at] ^= flip }

@@ -6,6 +6,8 @@
 //!
 //! Some kernels send the same bytes to many consumers, as in an all-pairs comparison or a broadcast join. A long write that
 //! repeats the one before it is stored once, so such a shuffle takes about as much disk as its input.
+//!
+//! A mapper of a job that runs in passes keeps only one pass's pieces. The others are hashed for the table, and dropped.
 
 use std::{
     fs::File,
@@ -17,6 +19,7 @@ use std::{
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable};
 use assay_dataflow::TaskId;
 use assay_program::{Fault, Sink};
+use assay_protocol::PieceRange;
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -31,6 +34,10 @@ pub struct OutputWriter<'a> {
     output_store: &'a OutputStore,
     stopped: &'a CancellationToken,
     buffers: Vec<Vec<u8>>,
+    kept: PieceRange,
+    /// The hash so far of each piece that is not kept, and their size.
+    dropped: Vec<blake3::Hasher>,
+    dropped_bytes: u64,
     bytes: u64,
     bytes_max: u64,
     /// When `bytes` passes this, it is time to check the limits and whether the attempt was ended.
@@ -89,6 +96,10 @@ impl Spilled {
     }
 }
 
+fn name_of(piece: &blake3::Hasher) -> PieceRef {
+    PieceRef { hash: piece.finalize().into(), bytes: piece.count() }
+}
+
 /// The lengths of writes that are stored once if they are repeated. A shorter one is not worth a seek, and a longer one
 /// would take too much memory to remember.
 const REPEAT_BYTES: RangeInclusive<usize> = (16 << 10)..=(1 << 20);
@@ -109,6 +120,9 @@ impl<'a> OutputWriter<'a> {
             output_store,
             stopped,
             buffers,
+            kept: PieceRange::ALL,
+            dropped: Vec::new(),
+            dropped_bytes: 0,
             bytes: 0,
             bytes_max,
             next_check_at: 0,
@@ -118,6 +132,12 @@ impl<'a> OutputWriter<'a> {
             unstored: None,
             fault: None,
         }
+    }
+
+    /// Makes it store only these pieces.
+    pub fn keeping(self, kept: PieceRange) -> Self {
+        let hashers = if kept == PieceRange::ALL { 0 } else { self.buffers.len() };
+        Self { kept, dropped: vec![blake3::Hasher::new(); hashers], ..self }
     }
 
     /// The first write that was refused.
@@ -136,30 +156,31 @@ impl<'a> OutputWriter<'a> {
         if let Some(Unstored { full, .. }) = self.unstored {
             return Err(full);
         }
+        let (kept, dropped) = (self.kept, std::mem::take(&mut self.dropped));
+        let header_with = |names: Vec<PieceRef>| {
+            let name = |(at, name)| if kept.contains(at) { name } else { name_of(&dropped[at as usize]) };
+            let table = Arc::new(PieceTable((0..).zip(names).map(name).collect()));
+            RecordHeader {
+                made_from: Some(made_from),
+                ..RecordHeader::new(job_outputs.job, task, table, kept)
+            }
+        };
         if self.spill.is_none() {
-            let pieces = self.buffers.into_iter().map(|buffer| Piece::from_bytes(buffer.into_boxed_slice()));
-            return output_store.put(job_outputs, task, Some(made_from), pieces.collect());
+            let pieces: Vec<_> =
+                self.buffers.into_iter().map(|buffer| Piece::from_bytes(buffer.into_boxed_slice())).collect();
+            let header = header_with(pieces.iter().map(Piece::name).collect());
+            let held = pieces[header.held_places()].to_vec();
+            return Ok(job_outputs.insert(output_store.write_output(job_outputs, header, held)?));
         }
         self.empty_buffers()?;
         let Spill { file, pieces, bytes: distinct_bytes, allocation: _allocation, .. } =
             self.spill.expect("it has spilled");
-        let name = |Spilled { hasher, .. }: &Spilled| PieceRef {
-            hash: hasher.finalize().into(),
-            bytes: hasher.count(),
-        };
-        let table = Arc::new(PieceTable(pieces.iter().map(name).collect()));
         // Contiguous pieces are quicker to read, so the file is kept as it is only if that halves the output.
-        let is_kept_as_is = distinct_bytes <= self.bytes / 2
+        let is_kept_as_is = distinct_bytes <= (self.bytes - self.dropped_bytes) / 2
             && pieces.iter().map(|piece| piece.runs.len()).sum::<usize>() <= LAYOUT_RANGES_MAX;
         let layout = is_kept_as_is.then(|| pieces.iter().map(|piece| piece.runs[..].into()).collect());
-        let header = RecordHeader {
-            job: job_outputs.job,
-            task,
-            made_from: Some(made_from),
-            table,
-            omitted: 0,
-            layout,
-        };
+        let names = pieces.iter().map(|piece| name_of(&piece.hasher)).collect();
+        let header = RecordHeader { layout, ..header_with(names) };
 
         let (mut from, mut window) = (file.into_inner()?, vec![0; WRITE_BYTES]);
         let put_in_order = |to: &mut dyn Write| {
@@ -256,7 +277,10 @@ impl<'a> OutputWriter<'a> {
 
     fn add(&mut self, piece: usize, bytes: &[u8]) -> io::Result<()> {
         let may_repeat = REPEAT_BYTES.contains(&bytes.len());
-        if let Some(unstored) = &mut self.unstored {
+        if !self.kept.contains(piece as u32) {
+            self.dropped[piece].update(bytes);
+            self.dropped_bytes += bytes.len() as u64;
+        } else if let Some(unstored) = &mut self.unstored {
             if !may_repeat || unstored.last_write != bytes {
                 unstored.bytes += bytes.len() as u64;
             }
@@ -329,13 +353,15 @@ mod tests {
 
     /// Each write is to a piece, of a block that its seed and length decide. Returns the bytes of disk that the output takes,
     /// having read it back from there, also after a restart.
-    fn write_and_read_back(writes: &[(u32, u8, usize)]) -> u64 {
+    fn write_and_read_back(writes: &[(u32, u8, usize)], kept: PieceRange) -> u64 {
         let (dir, limits) =
             (tempfile::tempdir().unwrap(), Limits { memory_bytes: 1 << 20, ..Limits::worker() });
         let (output_store, stopped) =
             (OutputStore::open(dir.path(), &limits).unwrap(), CancellationToken::new());
-        let (mut writer, mut expected) =
-            (OutputWriter::new(&output_store, PIECES, u64::MAX, &stopped), vec![Vec::new(); PIECES as usize]);
+        let (mut writer, mut expected) = (
+            OutputWriter::new(&output_store, PIECES, u64::MAX, &stopped).keeping(kept),
+            vec![Vec::new(); PIECES as usize],
+        );
         for &(piece, seed, length) in writes {
             let mut block = vec![0; length];
             blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut block);
@@ -343,9 +369,15 @@ mod tests {
         }
         writer.finish(&output_store.job_outputs(JOB), TASK, Hash([0; 32])).unwrap();
         for output_store in [&output_store, &OutputStore::open(dir.path(), &limits).unwrap()] {
-            for (piece, expected) in
-                output_store.get(JOB, TASK).unwrap().pieces().unwrap().iter().zip(&expected)
-            {
+            let output = output_store.get(JOB, TASK).unwrap();
+            assert_eq!(
+                output.root(),
+                PieceTable(expected.iter().map(|it| PieceRef::of(it)).collect()).root()
+            );
+            for (index, expected) in (0..).zip(&expected) {
+                let found = output.piece_named(index, |name| name == PieceRef::of(expected));
+                assert_eq!(found.is_ok(), kept.contains(index));
+                let Ok(Some(piece)) = found else { continue };
                 let (mut tail, middle) = (Vec::new(), expected.len() / 2);
                 piece.reader_at(middle as u64).read_to_end(&mut tail).unwrap();
                 assert!(piece.name() == PieceRef::of(expected) && tail == expected[middle..]);
@@ -358,7 +390,13 @@ mod tests {
     fn a_block_that_is_written_to_every_piece_is_stored_once() {
         let writes: Vec<_> =
             (0..10).flat_map(|seed| (0..PIECES).map(move |piece| (piece, seed, 50_000))).collect();
-        assert!(write_and_read_back(&writes) < 600_000);
+        assert!(write_and_read_back(&writes, PieceRange::ALL) < 600_000);
+    }
+
+    #[test]
+    fn the_pieces_of_other_passes_take_no_disk() {
+        let writes: Vec<_> = (0..50).map(|seed| (u32::from(seed) % PIECES, seed, 50_000)).collect();
+        assert!(write_and_read_back(&writes, PieceRange { start: 3, end: 4 }) < 510_000);
     }
 
     #[cfg(target_os = "linux")]
@@ -388,10 +426,12 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
         fn repeats_never_change_a_piece(
-            runs in prop::collection::vec((0..2u8, prop::sample::select(&[1, 20_000, 40_001][..]), prop::collection::vec(0..PIECES, 1..9)), 0..12)
+            runs in prop::collection::vec((0..2u8, prop::sample::select(&[1, 20_000, 40_001][..]), prop::collection::vec(0..PIECES, 1..9)), 0..12),
+            kept in prop::option::of((0..PIECES, 1..PIECES)),
         ) {
             let writes = runs.iter().flat_map(|(seed, length, pieces)| pieces.iter().map(|&piece| (piece, *seed, *length)));
-            write_and_read_back(&writes.collect::<Vec<_>>());
+            let kept = kept.map_or(PieceRange::ALL, |(start, count)| PieceRange { start, end: start + count });
+            write_and_read_back(&writes.collect::<Vec<_>>(), kept);
         }
     }
 }

@@ -227,7 +227,12 @@ async fn a_restarted_worker_offers_and_serves_what_it_held_until_the_job_is_over
     }
     let mut mapper = grid.restart(mapper).await;
     mapper.inventory.holding.sort_by_key(|holding| holding.task);
-    let held = |source: &Source| Holding { job: JOB, task: TaskId::new(0, source.index), root: source.root };
+    let held = |source: &Source| Holding {
+        job: JOB,
+        task: TaskId::new(0, source.index),
+        root: source.root,
+        kept: Default::default(),
+    };
     assert_eq!(mapper.inventory.holding, sources.iter().map(held).collect::<Vec<_>>());
 
     sources.iter_mut().for_each(|source| source.holders = vec![mapper.peer()]);

@@ -243,6 +243,7 @@ impl Grid {
             diagnose: false,
             is_adjudicated: false,
             granted_bytes: 0,
+            kept: Default::default(),
             attachment_holders: Vec::new(),
             plan: Default::default(),
         }

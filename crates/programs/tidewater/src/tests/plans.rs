@@ -281,7 +281,7 @@ fn the_planner_fits_the_input_and_the_fleet() {
         let draft = plan::draft(
             Params::default(),
             bases,
-            FleetSize { workers, cores: workers, lines_per_link: 500 },
+            FleetSize { workers, cores: workers, lines_per_link: 500, disk_bytes: None },
             Overrides::default(),
         );
         let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
@@ -302,7 +302,7 @@ fn the_planner_fits_the_input_and_the_fleet() {
 #[test]
 fn there_are_more_than_four_thousand_mappers_only_if_the_shuffle_needs_their_lines() {
     let mappers = [(25_000, 500), (25_000, 5000), (800, 2000)].map(|(workers, lines_per_link)| {
-        let fleet = FleetSize { workers, cores: workers, lines_per_link };
+        let fleet = FleetSize { workers, cores: workers, lines_per_link, disk_bytes: None };
         plan::draft(Params::default(), 9_500_000_000_000, fleet, Overrides::default())
             .pipeline
             .stage(COUNT)
@@ -350,7 +350,10 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     let (params, free) = (Params::default(), plan::Overrides::default());
     for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
     {
-        let (fleet, bases) = (plan::FleetSize { workers, cores: workers, lines_per_link: 500 }, bases as u64);
+        let (fleet, bases) = (
+            plan::FleetSize { workers, cores: workers, lines_per_link: 500, disk_bytes: None },
+            bases as u64,
+        );
         let draft = plan::draft_for_pipes(params, fleet, free);
         let parts = pipe_parts(bases / 4, plan::cutting(&draft, 0, 1, 1));
         let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);
@@ -376,7 +379,7 @@ fn a_small_source_that_ends_first_leaves_a_large_job_enough_reducers() {
     use crate::plan::{self, FleetSize, InputSize, Overrides, SHUFFLE};
 
     let (params, widths) = (Params::default(), Overrides::default());
-    let fleet = FleetSize { workers: 10, cores: 20, lines_per_link: 50 };
+    let fleet = FleetSize { workers: 10, cores: 20, lines_per_link: 50, disk_bytes: None };
     let tallied = plan::draft_for_pipes(params, fleet, widths);
     let early = plan::early(&tallied, params, fleet, widths, InputSize::of_saved(5_000_000));
     let wanted = plan::draft(params, 50_000_000_000, fleet, widths).pipeline.stage(SHUFFLE).tasks;

@@ -167,6 +167,7 @@ impl LiarBehaviour {
     }
 
     async fn backdate(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        attempt.keep_all();
         let inputs = attempt.inputs().await?;
         let mut outcome = attempt.run(&inputs).await?;
         if let KernelOutcome::Output(truth) = &outcome
@@ -191,6 +192,9 @@ impl LiarBehaviour {
     }
 
     async fn run(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        if self.wants_to_lie(attempt.assignment().kind, true) {
+            attempt.keep_all();
+        }
         let inputs = attempt.inputs().await?;
         let outcome = attempt.run(&inputs).await?;
         self.runs.fetch_add(1, Relaxed);

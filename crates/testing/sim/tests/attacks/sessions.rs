@@ -35,8 +35,10 @@ fn claiming_and_dropping_outputs_does_not_leave_a_job_to_the_notaries() {
     let (mut grid, attacker) = grid(4, Behaviour::Honest);
     let job = grid.submit(tidewater_job(1e8, 5, 5, 50).with_audit_rate(0.0));
     let tasks: Vec<_> = grid.job(job).pipeline.tasks().collect();
-    let holding: Vec<_> =
-        tasks.iter().map(|&task| Holding { job, task, root: Root(Hash([1; 32])) }).collect();
+    let holding: Vec<_> = tasks
+        .iter()
+        .map(|&task| Holding { job, task, root: Root(Hash([1; 32])), kept: Default::default() })
+        .collect();
     for _ in 0..5 {
         grid.send_inventory(attacker, Inventory { holding: holding.clone(), ..grid.inventory(attacker) });
         tasks.iter().for_each(|&task| grid.send_report(attacker, Report::Dropped { job, task }));
@@ -49,7 +51,12 @@ fn claiming_and_dropping_outputs_does_not_leave_a_job_to_the_notaries() {
 #[test]
 fn an_inventory_of_invented_jobs_gets_few_replies() {
     let (mut grid, attacker) = grid(0, Behaviour::Honest);
-    let invent = |job| Holding { job: JobId(job), task: TaskId::new(0, 0), root: Root::REJECTED };
+    let invent = |job| Holding {
+        job: JobId(job),
+        task: TaskId::new(0, 0),
+        root: Root::REJECTED,
+        kept: Default::default(),
+    };
     grid.send_inventory(
         attacker,
         Inventory { holding: (0..200_000).map(invent).collect(), ..grid.inventory(attacker) },
@@ -66,7 +73,9 @@ fn misuse_session(grid: &mut Sim, who: NodeIndex, remembered: &mut Inventory, rn
         now.running.iter().filter(|new| !remembered.running.contains(new)).cloned().collect::<Vec<_>>(),
     );
     let current = grid.ledger().running_jobs().flat_map(|job| {
-        job.tasks().filter_map(|(task, state)| Some(Holding { job: job.id, task, root: state.root()? }))
+        job.tasks().filter_map(|(task, state)| {
+            Some(Holding { job: job.id, task, root: state.root()?, kept: Default::default() })
+        })
     });
     (remembered.holding, remembered.cores) = (current.collect(), *[0, 2, 64].choose(rng).unwrap());
     let attempt = now.running.choose(rng).map_or(AttemptId(0), |capability| capability.body.attempt);

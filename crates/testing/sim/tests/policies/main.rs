@@ -3,6 +3,7 @@
 mod audits;
 mod disks;
 mod found_by_seeds;
+mod passes;
 mod placement;
 mod probation;
 mod reach;

@@ -81,8 +81,12 @@ fn a_strangers_claim_to_hold_an_output_does_not_put_off_its_restoration() {
         let redoing = time_of_first_mapper(&mut grid, job);
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
         let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
-        let holding =
-            vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
+        let holding = vec![Holding {
+            job,
+            task: FIRST_MAPPER,
+            root: grid.job(job).task(FIRST_MAPPER).root().unwrap(),
+            kept: Default::default(),
+        }];
         grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
         leave(&mut grid, holder, true);
         assert!(grid.run_until(patience(redoing) + Duration::from_secs(3), |grid| {

@@ -41,9 +41,9 @@ fn jobs_that_each_fit_on_the_disks_all_end_when_they_run_together() {
 }
 
 #[test]
-fn a_job_that_is_larger_than_all_disks_is_told_so_and_ends_on_the_notaries() {
+fn a_reducer_that_is_larger_than_every_disk_is_told_so_and_ends_on_the_notaries() {
     let mut grid = small_disks();
-    let job = grid.submit(job(4e9, 80, 80));
+    let job = grid.submit(job(4e9, 80, 1));
     assert!(finish_all(&mut grid, &[job]).has_overflowed);
 }
 
@@ -160,7 +160,8 @@ fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() 
         times.push((grid.now() - began).as_secs());
         grid.run_for(MINUTE / 12);
     }
-    assert!(grid.totals().full_disks > 0 && times.iter().all(|&seconds| seconds < 30), "{times:?}");
+    assert!(grid.job(large).progress.regenerated >= 80, "it fitted in one pass");
+    assert!(times.iter().all(|&seconds| seconds < 30), "{times:?}");
 }
 
 #[test]
@@ -200,17 +201,20 @@ fn a_job_that_fits_nowhere_lets_later_ones_pass() {
     (0..3).for_each(|notary| {
         grid.set_machine(notary, MachineModel { disk_bytes: 100_000_000, ..MachineModel::NOTARY })
     });
-    let too_large = grid.submit(job(4e9, 80, 80));
+    // No pass is narrower than its one reducer.
+    let mut model = job(1e9, 80, 1);
+    model.stages[1..].clone_from_slice(&job(1e8, 80, 1).stages[1..]);
+    let too_large = grid.submit(model);
     run(&mut grid, job(1e9, 40, 40));
     assert!(grid.job(too_large).ending.is_none());
     add(&mut grid, 4, MachineModel::HOME);
     finish(&mut grid, too_large);
 }
 
-/// The notaries have 4 MB left each, beside open uploads of this size. A job of a gigabase needs far more.
+/// The notaries have 1 MB left each, beside open uploads of this size. A job of a gigabase needs far more.
 fn full_notaries(upload_bytes: u64) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 4_000_000, ..MachineModel::NOTARY }));
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 1_000_000, ..MachineModel::NOTARY }));
     add(&mut grid, 4, MachineModel::HOME);
     grid.set_open_upload_bytes(upload_bytes);
     grid
@@ -219,7 +223,6 @@ fn full_notaries(upload_bytes: u64) -> Sim {
 #[test]
 fn jobs_that_lack_room_on_the_notaries_say_what_uploads_hold_and_wait_for_the_operator() {
     let mut grid = full_notaries(500_000_000);
-    grid.limit_store();
     let jobs = [(); 2].map(|()| grid.submit(job(1e9, 40, 40)));
     assert!(!grid.run_until(HOUR, |grid| jobs.iter().any(|&job| grid.job(job).ending.is_some())));
     assert_eq!(grid.activity().jobs[&jobs[0]].uploads_in_the_way_bytes, Some(500_000_000));

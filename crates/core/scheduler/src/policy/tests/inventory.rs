@@ -12,8 +12,9 @@ fn an_output_is_lost_only_once_the_last_page_has_passed_without_it() {
     let mut fixture = Fixture::sealed(OUTPUTS);
     let tasks = (0..OUTPUTS).map(|index| TaskId::new(0, index));
     tasks.clone().for_each(|task| fixture.commit(0, task, MB));
-    let mut holding: Vec<_> =
-        tasks.map(|task| Holding { job: JOB, task, root: fixture.root(task) }).collect();
+    let mut holding: Vec<_> = tasks
+        .map(|task| Holding { job: JOB, task, root: fixture.root(task), kept: Default::default() })
+        .collect();
     let (lost, last_page) = (holding.pop().unwrap(), holding.split_off(Inventory::PAGE));
     let (peer, offer) = (fixture.runner(0).peer.clone(), Default::default());
     let inventory = Inventory { peer, cores: 1, disk_bytes: DISK_BYTES, offer, running: Vec::new(), holding };

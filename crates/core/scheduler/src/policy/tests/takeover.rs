@@ -193,7 +193,7 @@ fn work_that_is_brought_for_a_job_beyond_the_active_ones_is_set_aside_and_done_a
     let (&job, earlier) = jobs.split_last().unwrap();
     let mut answer = Fixture::new(pipeline).answer(0, MAPPER, MB);
     answer.commitment.body.job = job;
-    let holding = Holding { job, task: MAPPER, root: answer.commitment.body.root };
+    let holding = Holding { job, task: MAPPER, root: answer.commitment.body.root, kept: Default::default() };
     grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     let running = FetchCapability {
         job,

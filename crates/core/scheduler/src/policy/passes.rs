@@ -1,0 +1,233 @@
+//! How a shuffle that is larger than the workers' disks is cut into passes.
+//!
+//! A *pass* is a range of reducers. Its mappers commit to all their pieces, as ever, but keep only the pass's, and are run again
+//! for the next. So the ledger and the proofs know nothing of passes, and a wrong guess here costs only time.
+//!
+//! Each pass may take the input over the notaries' link again, so passes are few, and a shuffle that fits with ease is
+//! one pass. The last pass's bytes are deleted before the next begins, and each proves at least one reducer, so the job ends.
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{Edge, ProofMethod, TaskId};
+use assay_ledger::{Job, scratch_bytes};
+use assay_protocol::{AttemptKind, PieceRange};
+
+use super::{estimate, shares};
+use crate::{
+    params::{PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX, SAMPLES_TRUSTED},
+    state::{AttemptState, RunnerState, SlotPool, State},
+};
+
+/// Whether a task may run, as far as passes go.
+pub(crate) fn is_due(state: &State, job: &Job, id: TaskId) -> bool {
+    let mappers = job.pipeline.shuffled_from(id.stage);
+    mappers.is_none_or(|mappers| state.stage(job.id, mappers).pass.reducers.contains(id.index))
+}
+
+/// Whether a copy of an output with these of its pieces is all that the present pass reads.
+pub(crate) fn suffices(state: &State, job: &Job, id: TaskId, kept: PieceRange) -> bool {
+    let read = state.stage(job.id, id.stage).pass.reducers.among(job.pipeline.consumers(id).len() as u32);
+    kept.covers(PieceRange { start: read.start, end: read.end })
+}
+
+/// The stages of mappers whose outputs can be kept in part. A notary that seals or stores an output reads all of it.
+pub(crate) fn divisible_stages(job: &Job) -> impl Iterator<Item = u8> {
+    (0..job.stages.len() as u8).filter(|&stage| {
+        job.feeds_a_shuffle(stage)
+            && job.pipeline.stage(stage).proof_method != ProofMethod::Seal
+            && !job.pipeline.must_store(stage)
+    })
+}
+
+/// The pass that should take the present one's place, if that is over, or if the first mappers show that it cannot fit.
+pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> {
+    let pass = &state.stage(job.id, mappers).pass;
+    let reducers = pass.reducers.among(reducer_count(job, mappers));
+    if is_being_sized(state, job, mappers) {
+        let Widths { most, best } = widths(state, job, mappers)?;
+        // The lines' rates move, so they cut a shuffle only once.
+        let is_too_wide = reducers.len() as f64 > if pass.is_partial() { most } else { best };
+        return is_too_wide.then(|| plan(state, job, mappers, best * PASS_FILL))?;
+    }
+    if !pass.is_partial() || reducers.into_iter().any(|index| is_unfinished(state, job, mappers, index)) {
+        return None;
+    }
+    // Where the workers cannot hold a pass, the notaries have shown what fits.
+    let width_so_far = f64::from(pass.reducers.end - pass.reducers.start);
+    plan(state, job, mappers, widths(state, job, mappers).map_or(width_so_far, |it| it.best * PASS_FILL))
+}
+
+/// Whether the mappers are being run for the first time, and enough accounts have shown their size. After that, only a disk that
+/// is really full narrows a pass: workers who are away for a moment must not cost a job all that it has mapped.
+fn is_being_sized(state: &State, job: &Job, mappers: u8) -> bool {
+    let samples_needed = (state.fleet.eligible_accounts().len() / 2).clamp(1, SAMPLES_TRUSTED);
+    !job.is_every_task(mappers, job.counts(mappers).committed)
+        && state.stage(job.id, mappers).output_bytes.accounts() >= samples_needed
+        && state.takeover.accounts_missing.is_empty()
+}
+
+/// The first unfinished reducers, in a pass of at most `width_max`. The passes that are left come out about even.
+fn plan(state: &State, job: &Job, mappers: u8, width_max: f64) -> Option<PieceRange> {
+    let mut unfinished =
+        (0..reducer_count(job, mappers)).filter(|&index| is_unfinished(state, job, mappers, index));
+    let start = unfinished.next()?;
+    let left = unfinished.next_back().unwrap_or(start) + 1 - start;
+    let passes = left.div_ceil((width_max.round() as u32).max(1));
+    let next = PieceRange { start, end: start + left.div_ceil(passes) };
+    Some(next).filter(|&next| next != state.stage(job.id, mappers).pass.reducers)
+}
+
+/// Whether a reducer may yet need its pieces, or the tasks that read it alone may yet need its output's room.
+fn is_unfinished(state: &State, job: &Job, mappers: u8, index: u32) -> bool {
+    let id = TaskId::new(job.pipeline.shuffled_to(mappers).expect("it feeds a shuffle"), index);
+    let awaits_it =
+        |reader: TaskId| job.pipeline.stage(reader.stage).edge == Edge::FanOut && !job.task(reader).proven;
+    !job.task(id).proven || state.task(job.id, id).wants_inputs || job.pipeline.consumers(id).any(awaits_it)
+}
+
+/// What a mapper must leave of a worker's disk, beyond its own needs, so that a reducer can run there once it is done.
+pub(crate) fn kept_for_reader_bytes(state: &State, job: &Job, mappers: u8, worker: &RunnerState) -> u64 {
+    let Some(reducers) = job.pipeline.shuffled_to(mappers) else { return 0 };
+    let [mapper, reducer] = [mappers, reducers]
+        .map(|stage| estimate::cost(state, job, TaskId::new(stage, 0), AttemptKind::Produce));
+    let is_partial = state.stage(job.id, mappers).pass.is_partial();
+    if !is_partial || worker.load(SlotPool::Wide) > 0 || reducer.disk + mapper.uplink > worker.disk_bytes {
+        return 0;
+    }
+    reducer.disk.saturating_sub(mapper.disk - mapper.uplink)
+}
+
+/// What one worker can do for a pass.
+struct Holder {
+    /// What is left of its disk beside a running task.
+    room_bytes: f64,
+    rate: f64,
+}
+
+/// The workers that can run a mapper.
+fn holders(state: &State, job: &Job, mappers: u8, reducers: u8) -> Vec<Holder> {
+    let split_bytes = estimate::input_bytes(state, job, mappers);
+    let reducer_bytes = estimate::cost(state, job, TaskId::new(reducers, 0), AttemptKind::Produce).disk;
+    // Auditors are drawn whatever their disks hold, and an audit that finds no room goes to a notary.
+    let is_audited = matches!(job.pipeline.stage(reducers).proof_method, ProofMethod::FullAudit(_));
+    let readers_bytes = reducer_bytes * if is_audited { 2 } else { 1 };
+    let holder = |worker: &RunnerState| {
+        let disk_bytes = worker.disk_bytes.saturating_sub(estimate::attached_bytes(job));
+        let fitting = [readers_bytes, reducer_bytes].into_iter().find(|&bytes| bytes < disk_bytes);
+        let reserved = fitting.unwrap_or(0).max(split_bytes);
+        Some(Holder {
+            room_bytes: disk_bytes.checked_sub(reserved)? as f64,
+            rate: worker.uplink.share_rate(),
+        })
+    };
+    let workers = state.fleet.iter().filter(|it| !it.is_notary() && !it.is_over_limit);
+    workers.filter(|it| it.can_run(&job.pipeline)).filter_map(holder).collect()
+}
+
+/// How many reducers a pass may have.
+#[derive(Clone, Copy)]
+struct Widths {
+    /// With every disk full.
+    most: f64,
+    /// For the shuffle to end soonest.
+    best: f64,
+}
+
+/// The widths of pass that the fleet allows. `None` if no pass that is worth its mappers' time fits on the workers. The notaries
+/// must then run mappers anyway, and passes would have them do so again and again.
+///
+/// Once the disks behind the fast lines are full, a wider pass only loads the slow lines, and waits for them. A narrower one
+/// makes more passes, each of which sends the input and runs the mappers again. This weighs the two.
+fn widths(state: &State, job: &Job, mappers: u8) -> Option<Widths> {
+    let reducers = job.pipeline.shuffled_to(mappers)?;
+    let mut holders = holders(state, job, mappers, reducers);
+    let reducer_bytes = estimate::input_bytes(state, job, reducers).max(1) as f64;
+    let shuffle_bytes = reducer_bytes * f64::from(reducer_count(job, mappers));
+    let pass_s = overhead_s(state, job, mappers, reducers);
+
+    // The disks fill in this order, as each line is given a longer time's worth of bytes.
+    let send_s = |holder: &Holder| holder.room_bytes / holder.rate;
+    holders.sort_by(|one, other| send_s(one).total_cmp(&send_s(other)));
+    let mut full_bytes = 0.0;
+    let mut other_rates: f64 = holders.iter().map(|holder| holder.rate).sum();
+    let time_and_size = |holder: &Holder| {
+        full_bytes += holder.room_bytes;
+        other_rates -= holder.rate;
+        let bytes = (full_bytes + other_rates.max(0.0) * send_s(holder)).max(1.0);
+        let passes = (shuffle_bytes / bytes / PASS_FILL).ceil();
+        (passes * pass_s + shuffle_bytes / bytes * send_s(holder), bytes)
+    };
+    let (_, best_bytes) = holders.iter().map(time_and_size).min_by(|one, other| one.0.total_cmp(&other.0))?;
+
+    // Each holder also has the names of all of a mapper's pieces.
+    let pieces = f64::from(job.expected_tasks(mappers)) * f64::from(reducer_count(job, mappers));
+    let width = |bytes: f64| (bytes - pieces * size_of::<PieceRef>() as f64).max(bytes / 2.0) / reducer_bytes;
+    let (most, least) = (width(full_bytes), width_min(state, job, mappers));
+    (most >= least).then(|| Widths { most, best: width(best_bytes).max(least / PASS_FILL).min(most) })
+}
+
+/// No narrower pass is worth its mappers' time. They would make the job many times as long, and longer than it would take the
+/// notaries to run those that do not fit.
+fn width_min(state: &State, job: &Job, mappers: u8) -> f64 {
+    let (tasks, pass_s) = (f64::from(job.expected_tasks(mappers)), mapping_s(state, job, mappers));
+    let shuffle_s = tasks * estimate::output_bytes(state, job, mappers) as f64
+        / state.throughput.fleet().total_rate.max(1.0);
+    let cores: u32 = state.fleet.ranked(job.id, SlotPool::Notary).map(RunnerState::credible_cores).sum();
+    let by_notaries_s = tasks * estimate::compute_s(state, job, mappers) / f64::from(cores.max(1));
+    let allowed_s = by_notaries_s.max(PASSES_SLOWDOWN_MAX * (pass_s + shuffle_s));
+    (f64::from(reducer_count(job, mappers)) * pass_s / allowed_s).ceil()
+}
+
+/// The seconds for which the workers run one pass's mappers.
+fn mapping_s(state: &State, job: &Job, mappers: u8) -> f64 {
+    shares::rounds(state, job, mappers) * estimate::compute_s(state, job, mappers)
+}
+
+/// The seconds that one more pass adds: the input crosses the notaries' link, the mappers run, and the last reducer is waited for.
+fn overhead_s(state: &State, job: &Job, mappers: u8, reducers: u8) -> f64 {
+    let input_s = job.input.bytes as f64 / state.throughput.fleet().notary_rate.max(1.0);
+    let output_s = estimate::output_bytes(state, job, reducers) as f64 / estimate::fresh_uplink(state);
+    input_s.max(mapping_s(state, job, mappers)) + estimate::typical_attempt_s(state, job, reducers) + output_s
+}
+
+/// The stage of mappers, and the half of its pass, with which an attempt that has found its disk full might have had room.
+pub(crate) fn halved_for(state: &State, job: &Job, failed: &AttemptState) -> Option<(u8, PieceRange)> {
+    let runner = state.fleet.get(failed.runner)?;
+    if estimate::input_bytes(state, job, failed.task.stage) >= runner.disk_bytes {
+        return None;
+    }
+    let disk_bytes = if runner.is_notary() { scratch_bytes(runner.disk_bytes) } else { runner.disk_bytes };
+    let bytes_of = |mappers: u8| {
+        let is_its_own = failed.task.stage == mappers && failed.kind.runs_kernel();
+        let own_bytes = if is_its_own { estimate::kept_bytes(state, job, mappers) } else { 0 };
+        runner.held_bytes_of(job.id, mappers).saturating_add(own_bytes)
+    };
+    let mappers = divisible_stages(job).max_by_key(|&mappers| bytes_of(mappers))?;
+    let reducers = state.stage(job.id, mappers).pass.reducers.among(reducer_count(job, mappers));
+    let is_in_the_way = bytes_of(mappers) > disk_bytes / PASS_IN_THE_WAY_ONE_IN;
+    let half = reducers.len().div_ceil(2);
+    // After the notaries there is nobody else to turn to.
+    let is_worth_it = runner.is_notary()
+        || half as f64 >= width_min(state, job, mappers) && widths(state, job, mappers).is_some();
+    if !is_in_the_way || !is_worth_it || reducers.len() < 2 {
+        return None;
+    }
+    Some((mappers, plan(state, job, mappers, half as f64)?))
+}
+
+/// Whether a worker that has yet to fail at the attempt's task should have room for it beside the mappers' pieces, once its
+/// other work is done. While one does, no worker's word halves a pass, or gives a pass's task to a notary.
+pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> bool {
+    let pieces_bytes =
+        |worker: &RunnerState| divisible_stages(job).map(|it| worker.held_bytes_of(job.id, it)).max();
+    let avoided = &state.task(job.id, failed.task).avoided;
+    let may_fit = |worker: &RunnerState| {
+        worker.id() != failed.runner
+            && !avoided.contains(&worker.principal())
+            && pieces_bytes(worker).unwrap_or(0).saturating_add(failed.cost.disk) <= worker.disk_bytes
+    };
+    failed.pool != SlotPool::Notary && state.fleet.ranked(job.id, failed.pool).any(may_fit)
+}
+
+fn reducer_count(job: &Job, mappers: u8) -> u32 {
+    job.pipeline.consumers(TaskId::new(mappers, 0)).len() as u32
+}

@@ -1,0 +1,82 @@
+//! Going from one pass of a shuffle to the next, as [`passes`] decides.
+
+use assay_dataflow::TaskId;
+use assay_ledger::{Command, HandoverNote, Job, Ledger, NotedPass};
+use assay_protocol::PieceRange;
+
+use crate::{
+    ProposalId,
+    policy::passes,
+    state::{Pass, RunsOn, State},
+};
+
+/// Begins the passes that are due, and notes them for the next leader, who could not otherwise tell what the workers hold.
+pub(super) fn tick(state: &mut State, ledger: &Ledger) {
+    let mut notes = Vec::new();
+    for job in state.active_jobs(ledger) {
+        for mappers in passes::divisible_stages(job) {
+            if !state.is_expecting_runners()
+                && let Some(next) = passes::next(state, job, mappers)
+            {
+                begin(state, job, mappers, next);
+            }
+            let pass = &state.stage(job.id, mappers).pass;
+            notes.extend(pass.is_partial().then_some(NotedPass {
+                job: job.id,
+                mappers,
+                pass: pass.reducers,
+            }));
+        }
+    }
+    if notes != ledger.passes() {
+        state.propose_once(ProposalId::Passes, Command::HandOver(HandoverNote::Passes(notes)));
+    }
+}
+
+/// Goes on with the passes that an earlier leader has noted.
+pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
+    for &NotedPass { job, mappers, pass } in ledger.passes() {
+        // An early job may have been planned anew at its close.
+        let job = state.running_job(ledger, job);
+        if let Some(job) = job.filter(|job| passes::divisible_stages(job).any(|it| it == mappers)) {
+            begin(state, job, mappers, pass);
+        }
+    }
+}
+
+/// Has all that was kept for the last pass deleted, and the mappers run for these `reducers` as if for the first time.
+pub(super) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRange) {
+    let readers = job.pipeline.consumers(TaskId::new(mappers, 0));
+    let writers = job.pipeline.producers(readers.clone().next().expect("a stage has a task"));
+    for id in writers.clone() {
+        let holders = state.task(job.id, id).holders.iter().map(|&(holder, _)| holder);
+        // An attempt may have written its output already.
+        let runners = state.attempts_at(job.id, id).map(|attempt| attempt.runner);
+        let runners: Vec<_> = holders.chain(runners).collect();
+        state.task(job.id, id).attempts.clone().into_iter().for_each(|attempt| state.end_attempt(attempt));
+        runners.into_iter().for_each(|runner| state.discard(job.id, id, runner));
+        state.task_mut(job.id, id).strangers_believed = 0;
+    }
+    for id in readers.clone().filter(|id| !reducers.contains(id.index)) {
+        let fetching =
+            state.attempts_at(job.id, id).filter(|it| it.kind.runs_kernel() && it.fetched.is_none());
+        let fetching: Vec<_> = fetching.filter(|it| !it.is_reported).map(|it| it.id).collect();
+        fetching.into_iter().for_each(|attempt| state.end_attempt(attempt));
+    }
+    for id in writers.clone().chain(readers) {
+        let task = state.task_mut(job.id, id);
+        task.was_tried = !task.attempts.is_empty();
+        task.avoided.clear();
+        task.failures = 0;
+        task.absence = Default::default();
+        task.runs_on = RunsOn::Workers;
+        state.dirty.insert((job.id, id));
+    }
+    state.job_mut(job.id).empty_queues_of(mappers..mappers + 2);
+    let unmade = writers.filter(|&id| job.task(id).output.is_some()).map(|id| id.index).collect();
+    let stage = state.stage_mut(job.id, mappers);
+    stage.pass = Pass { reducers, unmade };
+    stage.given.clear();
+    stage.all_committed = None;
+    stage.summary = Default::default();
+}

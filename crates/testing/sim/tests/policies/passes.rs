@@ -1,0 +1,145 @@
+//! Shuffles that are larger than all the workers' disks together.
+
+use assay_protocol::PieceRange;
+
+use super::*;
+
+const WORKERS: u64 = 8;
+
+fn model() -> JobModel {
+    job(2e9, 80, 80)
+}
+
+/// The workers' disks hold so many hundredths of the job's shuffle.
+fn disks_of(percent: u64) -> MachineModel {
+    MachineModel {
+        disk_bytes: model().stages[0].forward_bytes * percent / 100 / WORKERS,
+        ..MachineModel::HOME
+    }
+}
+
+fn fleet(percent: u64) -> Sim {
+    grid_of(WORKERS as usize, disks_of(percent))
+}
+
+fn pass(grid: &Sim, job: JobId) -> Option<PieceRange> {
+    grid.activity().jobs.get(&job)?.stages[0].pass
+}
+
+/// Waits for the job's result, and lists its passes.
+#[track_caller]
+fn passes_until_end(grid: &mut Sim, job: JobId) -> Vec<PieceRange> {
+    let mut passes = Vec::new();
+    wait(grid, |grid| {
+        passes.extend(pass(grid, job));
+        passes.dedup();
+        grid.job(job).ending.is_some()
+    });
+    assert!(grid.is_right(job));
+    passes
+}
+
+fn runs_by_notaries(grid: &Sim, job: JobId) -> usize {
+    (0..3).map(|stage| attempts(grid, job, stage, AttemptKind::Adjudicate).len()).sum()
+}
+
+fn wait_for_middle_of_second_pass(grid: &mut Sim, job: JobId) -> PieceRange {
+    wait(grid, |grid| {
+        pass(grid, job).is_some_and(|it| it.start > 0 && grid.job(job).counts(1).committed > it.start)
+    });
+    pass(grid, job).unwrap()
+}
+
+#[test]
+fn a_job_that_is_larger_than_all_disks_is_run_by_workers_alone_and_fills_no_disk() {
+    let mut seconds = Vec::new();
+    for (percent, passes_allowed) in [(200, 0..=0), (100, 2..=2), (50, 3..=4), (25, 6..=10)] {
+        let mut grid = fleet(percent);
+        let job = grid.submit(model());
+        let passes = passes_until_end(&mut grid, job);
+        assert!(passes_allowed.contains(&passes.len()), "{percent}%: {passes:?}");
+        let totals = grid.totals();
+        assert_eq!(
+            (runs_by_notaries(&grid, job), totals.full_disks, totals.rescues),
+            (0, 0, 0),
+            "{percent}%"
+        );
+        seconds.push(grid.now().as_secs_f64());
+    }
+    assert!(seconds[1] < 1.3 * seconds[0] && seconds[2] < 1.8 * seconds[0], "{seconds:?}");
+}
+
+#[test]
+fn a_users_pipeline_runs_in_passes_whether_it_is_audited_or_sealed() {
+    let sealed = JobModel { has_user_seals: true, ..model() };
+    for model in [model().with_proof_method(ProofMethod::FullAudit(1)), sealed] {
+        let mut grid = fleet(50);
+        let job = grid.submit(model.with_tasks_of(1, 0..1));
+        assert!(passes_until_end(&mut grid, job).len() > 2);
+        assert!(runs_by_notaries(&grid, job) <= 8, "{}", runs_by_notaries(&grid, job));
+    }
+}
+
+#[test]
+fn a_job_that_begins_during_its_upload_runs_in_passes() {
+    let mut grid = fleet(50);
+    let job = grid.open_upload(JobModel { parts: 80, ..model() });
+    grid.save_parts(job, 0..80);
+    grid.run_for(2 * MINUTE);
+    assert!(pass(&grid, job).is_some());
+    grid.acknowledge(job);
+    passes_until_end(&mut grid, job);
+    assert_eq!(runs_by_notaries(&grid, job), 0);
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_pass_and_makes_no_mapper_again() {
+    let mut grid = fleet(50);
+    let job = grid.submit(model());
+    let second = wait_for_middle_of_second_pass(&mut grid, job);
+    let made = attempts(&grid, job, 0, AttemptKind::Restore).len();
+    grid.fail_over();
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed == second.end);
+    assert_eq!(attempts(&grid, job, 0, AttemptKind::Restore).len(), made);
+    finish(&mut grid, job);
+}
+
+#[test]
+fn a_worker_that_comes_back_in_a_later_pass_deletes_the_pieces_that_it_kept() {
+    let mut grid = fleet(50);
+    let job = grid.submit(model());
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    let sleeper = grid.workers()[0];
+    grid.kill(sleeper, false);
+    wait_for_middle_of_second_pass(&mut grid, job);
+    let holds_mappers = |grid: &Sim| grid.inventory(sleeper).holding.iter().any(|it| it.task.stage == 0);
+    assert!(holds_mappers(&grid));
+    grid.restart(sleeper);
+    assert!(grid.run_until(MINUTE / 60, |grid| !holds_mappers(grid)));
+    finish(&mut grid, job);
+}
+
+#[test]
+fn a_pass_that_no_longer_fits_is_halved() {
+    let mut grid = fleet(100);
+    let job = grid.submit(model());
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    let planned = pass(&grid, job).unwrap();
+    grid.workers().into_iter().take(5).for_each(|who| grid.kill(who, true));
+    let passes = passes_until_end(&mut grid, job);
+    assert!(passes[1].end < planned.end, "{passes:?}");
+    assert!(runs_by_notaries(&grid, job) <= 2, "{}", runs_by_notaries(&grid, job));
+}
+
+#[test]
+fn no_liar_adds_more_than_one_pass() {
+    let lies = Behaviour::Lies(1.0, Spread::Pieces(1));
+    for behaviour in [Behaviour::GivesUp, Behaviour::Inflates, Behaviour::Pads, Behaviour::Withholds, lies] {
+        let mut grid = fleet(50);
+        grid.add_worker(disks_of(50), behaviour);
+        grid.add_worker(MachineModel::HOME, behaviour);
+        let job = grid.submit(model());
+        let passes = passes_until_end(&mut grid, job);
+        assert!(passes.len() <= 5, "{behaviour:?}: {passes:?}");
+    }
+}
