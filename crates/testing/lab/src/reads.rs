@@ -105,6 +105,11 @@ fn write_file(
 }
 
 impl WorkShare {
+    /// Whether this is share 0.
+    pub fn is_first(self) -> bool {
+        self.index == 0
+    }
+
     pub const WHOLE: Self = Self { index: 0, of: 1 };
 }
 

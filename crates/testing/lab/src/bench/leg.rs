@@ -138,7 +138,8 @@ impl Leg<'_> {
         let (mut acknowledged, mut small_job, mut is_cancelled) = (None, None, false);
 
         let label = (!self.is_quiet).then_some(self.name);
-        let submission = JobToTime { label, files: &self.dataset.files, widths: self.widths, source: None };
+        let submission =
+            JobToTime { label, files: &self.dataset.files, widths: self.widths, source: None, flags: &[] };
         let timed = Timed::of(cluster, &submission, |cluster, status| {
             gauges.tick(cluster, status);
             worker_faults.tick(cluster)?;

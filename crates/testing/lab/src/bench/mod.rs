@@ -30,7 +30,7 @@ pub(crate) use gauges::operator_bytes;
 pub(crate) use leg::Payload;
 use serde_json::Value;
 pub(crate) use timed::{JobToTime, Timed, Widths};
-pub(crate) use upload::Source;
+pub(crate) use upload::{Source, Upload};
 
 use crate::{Assay, cluster::cores::confine};
 

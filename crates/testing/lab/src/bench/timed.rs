@@ -56,6 +56,8 @@ pub struct JobToTime<'a> {
     pub widths: &'a Widths,
     /// Where the files are only this machine's share of the input.
     pub source: Option<&'a Source>,
+    /// More flags for `job submit`, or for `job open`.
+    pub flags: &'a [String],
 }
 
 pub struct Timed {
@@ -97,7 +99,7 @@ impl Timed {
     ) -> Result<Self> {
         Self::of(
             cluster,
-            &JobToTime { label: Some(""), files: &[reads.into()], widths, source: None },
+            &JobToTime { label: Some(""), files: &[reads.into()], widths, source: None, flags: &[] },
             on_poll,
         )
     }
@@ -109,7 +111,11 @@ impl Timed {
         widths: &Widths,
         on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
-        Self::of(cluster, &JobToTime { label: None, files: &[reads.into()], widths, source: None }, on_poll)
+        Self::of(
+            cluster,
+            &JobToTime { label: None, files: &[reads.into()], widths, source: None, flags: &[] },
+            on_poll,
+        )
     }
 
     /// Runs the job until it is finalized or has failed. `on_poll` is called often, with the job's status from its

@@ -26,7 +26,7 @@ const CLOSE_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, clap::Args)]
 #[group(requires_all = ["share", "key"], conflicts_with = "Widths")]
 pub struct Source {
-    /// Upload only the Ith of N even shares of the reads. Start the others at the same time, each on its own machine
+    /// Upload only the Ith of N even shares of the reads. Start the others at the same time, each on its own machine. Share 0 waits for the job
     #[arg(long, value_name = "I/N", required = false)]
     pub share: WorkShare,
     /// Any text that is new to the grid. The machines that give the same one upload the same job
@@ -34,9 +34,9 @@ pub struct Source {
     pub key: String,
 }
 
-pub(super) enum Upload {
+pub(crate) enum Upload {
     Whole { submit: Command },
-    Share { open: Command, add: Box<Command>, files: Vec<PathBuf>, close: Box<Command> },
+    Share { open: Command, add: Box<Command>, files: Vec<PathBuf>, close: Option<Box<Command>> },
 }
 
 impl Upload {
@@ -48,16 +48,17 @@ impl Upload {
         };
         let Some(Source { share, key }) = job.source else {
             let mut submit = command("submit");
-            submit.args(job.widths.flags()).args(job.files);
+            submit.args(job.widths.flags()).args(job.flags).args(job.files);
             return Self::Whole { submit };
         };
         let (mut open, mut add) = (command("open"), command("add"));
-        open.args(["--key", key, "--sources", &share.of.to_string()]);
+        open.args(["--key", key, "--sources", &share.of.to_string()]).args(job.flags);
         add.args(["--source", &share.index.to_string()]);
-        Self::Share { open, add: add.into(), files: job.files.into(), close: command("close").into() }
+        let close = share.is_first().then(|| command("close").into());
+        Self::Share { open, add: add.into(), files: job.files.into(), close }
     }
 
-    /// Returns once the job is acknowledged.
+    /// Returns once the job is acknowledged, or for a share but the first, once that is uploaded.
     pub fn run(self, scratch: &Path) -> Result<(JobId, Cost)> {
         let id = |printed: String| serde_json::from_str::<Acknowledged>(&printed).map(|it| it.id);
         match self {
@@ -65,10 +66,11 @@ impl Upload {
                 let (cost, printed) = Cost::of(&mut submit, scratch)?;
                 Ok((id(printed)?, cost))
             }
-            Self::Share { mut open, mut add, files, mut close } => {
+            Self::Share { mut open, mut add, files, close } => {
                 let began = Instant::now();
                 let job = id(Cost::of(&mut open, scratch)?.1)?;
                 let (adding, _) = Cost::of(add.arg(job.to_string()).args(files), scratch)?;
+                let Some(mut close) = close else { return Ok((job, adding)) };
                 close.arg(job.to_string());
                 until("the other machines' uploads", OTHER_SOURCES_TIMEOUT, || {
                     Cost::of(&mut close, scratch)

@@ -18,7 +18,7 @@ use serde_json::json;
 use super::{HostsPlan, record::unix_time};
 use crate::{
     Assay, Cluster, Process, RunToEnd, ScratchDir,
-    bench::{JobToTime, Payload, Source, Timed, Widths, operator_bytes},
+    bench::{JobToTime, Payload, Source, Timed, Upload, Widths, operator_bytes},
     check::{self, Comparison, Sampling},
     cluster::{bytes_per_second, pid_registry::PidRegistry},
     reads::{BaseCount, Recipe, WorkShare},
@@ -50,6 +50,9 @@ pub struct Args {
     widths: Widths,
     #[command(flatten)]
     source: Option<Source>,
+    /// Flags of `assay job submit`, as in: -- --result-size 500GB
+    #[arg(last = true)]
+    flags: Vec<String>,
 }
 
 /// One line of [`PROGRESS_FILE`].
@@ -68,6 +71,13 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
         scratch.path(),
         HostsPlan::read(&args.plan)?.host_spec(scratch.path(), "")?,
     )?;
+    // Hundreds of machines that all watched the job would be the coordinators' main load.
+    if args.source.as_ref().is_some_and(|source| !source.share.is_first()) {
+        let (pipes, _generator) = args.stream_reads(assay, scratch.path())?;
+        let (job, cost) = Upload::new(&cluster, &args.job(&pipes)).run(scratch.path())?;
+        println!("{}", json!({"job": job, "upload_seconds": cost.wall.as_secs_f64()}));
+        return Ok(());
+    }
     let spec = cluster.spec().clone();
     cluster.await_trusted()?;
     // Liars who were convicted in an earlier job stay away.
@@ -84,9 +94,7 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     };
     let (pipes, _generator) = args.stream_reads(assay, scratch.path())?;
     let (mut recorded, mut payload) = (record(None)?, Payload::default());
-    let submission =
-        JobToTime { label: Some(""), files: &pipes, widths: &args.widths, source: args.source.as_ref() };
-    let timed = Timed::of(&mut cluster, &submission, |_, status| {
+    let timed = Timed::of(&mut cluster, &args.job(&pipes), |_, status| {
         status.iter().for_each(|status| payload.see(status));
         if status.is_some() && unix_time() - recorded >= RECORD_EVERY.as_secs_f64() {
             recorded = record(status)?;
@@ -128,6 +136,16 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
 }
 
 impl Args {
+    fn job<'a>(&'a self, files: &'a [PathBuf]) -> JobToTime<'a> {
+        JobToTime {
+            label: Some(""),
+            files,
+            widths: &self.widths,
+            source: self.source.as_ref(),
+            flags: &self.flags,
+        }
+    }
+
     /// Named pipes in `scratch`, and the process that fills them.
     fn stream_reads(&self, assay: &Assay, scratch: &Path) -> Result<(Vec<PathBuf>, Process)> {
         let pipes: Vec<_> =

@@ -22,8 +22,9 @@ use crate::{
 
 /// A coordinator uses two ports, three apart.
 const PORTS_PER_NODE: u16 = Node::RAFT_PORT_OFFSET + 1;
-/// Trusted nodes take the ports below this offset, and workers the next [`WORKER_PORTS`].
-const WORKER_PORTS_OFFSET: u16 = 1_000;
+const COORDINATORS_MAX: usize = 7;
+const NOTARIES_MAX: usize = 900;
+/// Trusted nodes take the first ports, and workers so many after those.
 const WORKER_PORTS: u16 = 4_000;
 
 #[derive(clap::Args)]
@@ -32,10 +33,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// One coordinator runs on each of these
-    #[arg(long, value_name = "HOST", num_args = 1..=7, required = true)]
+    #[arg(long, value_name = "HOST", num_args = 1..=COORDINATORS_MAX, required = true)]
     coordinators: Vec<String>,
     /// One notary runs on each of these
-    #[arg(long, value_name = "HOST", num_args = 1..=200, required = true)]
+    #[arg(long, value_name = "HOST", num_args = 1..=NOTARIES_MAX, required = true)]
     notaries: Vec<String>,
     /// The workers are shared evenly among these. Liars come last, and collude with those on their own host
     #[arg(long, value_name = "HOST", num_args = 1.., required = true)]
@@ -43,8 +44,8 @@ pub struct Args {
     /// Keep only two copies of the input, where the notaries' disks are too small for three
     #[arg(long)]
     two_copies: bool,
-    /// The grid uses TCP and UDP ports from this one to 5,000 above it
-    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    /// The grid uses TCP and UDP ports from this one on: four for each coordinator and notary, and then 4,000
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..57_000))]
     port: u16,
     /// Flags of `assay lab up`, as in: -- --workers 160 --link 100/20 --liars always=1 --churn 10/3600
     #[arg(last = true)]
@@ -78,7 +79,7 @@ pub fn write(args: Args) -> Result<()> {
     grid.input_copies = args.two_copies.then_some(2);
     let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
     ensure!(is_distinct, UsageError("--workers names one host twice".into()));
-    let first_worker_port = args.port + WORKER_PORTS_OFFSET;
+    let first_worker_port = args.port + PORTS_PER_NODE * grid.nodes().count() as u16;
     let plan = HostsPlan { flags: args.flags, worker_hosts: args.workers, first_worker_port, grid };
     let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(&args.out);
     let text = toml::to_string(&plan)?;
