@@ -57,7 +57,7 @@ impl Inventory {
     /// The most attempts that it may list. A coordinator takes half a second to check so many.
     pub const RUNNING_MAX: usize = 8192;
     /// How many outputs are listed at a time. That is under 50 kB, which arrives in time over 13 kbit/s.
-    pub const PAGE: usize = 1000;
+    pub const PAGE: usize = 900;
 }
 
 /// An output that a runner has on its disk, and will serve.

@@ -31,7 +31,8 @@ pub fn output_record(piece: &[u8]) -> Vec<u8> {
         task: TaskId::new(0, 0),
         made_from: None,
         table,
-        kept: None,
+        omitted: 0,
+        skipped: 0,
         layout: None,
     };
     [&label.encode(), piece].concat()

@@ -40,7 +40,7 @@ mod tests {
             })
         };
         let narrow: Vec<_> = outputs(u64::MAX, 0, 400).chain(outputs(u64::MAX - 1, 1, 1)).collect();
-        for wide in [0, 599, 250_000] {
+        for wide in [0, (Inventory::PAGE - narrow.len()) as u32, 250_000] {
             let pages = pages(outputs(u64::MAX, 1, wide).chain(narrow.clone()).collect());
             assert_eq!(pages.concat().len(), wide as usize + narrow.len());
             assert!(narrow.iter().all(|output| pages[0].contains(output)));

@@ -12,7 +12,6 @@ use std::{
 
 use assay_commitment::{Extent, Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
-
 use assay_protocol::PieceRange;
 
 use super::{
@@ -71,7 +70,8 @@ impl HeldOutput {
         memory: Option<Allocation>,
         index_memory: &ByteBudget,
     ) -> Self {
-        let RecordHeader { job, task, made_from, kept, .. } = header;
+        let RecordHeader { job, task, made_from, .. } = header;
+        let kept = header.kept();
         file.add_output();
         let (root, count) = (header.table.root(), header.table.0.len());
         let ranges: usize = header.layout.iter().flatten().map(|ranges| size_of_val(&**ranges)).sum();
@@ -91,7 +91,7 @@ impl HeldOutput {
             pieces.extend(offsets(&header, offset).map(locate));
             Index::InMemory { header, pieces, _memory: [counted.flatten(), memory] }
         };
-        Self { job, task, made_from, kept: kept.unwrap_or_default(), root, file, index }
+        Self { job, task, made_from, kept, root, file, index }
     }
 
     /// The job that it belongs to.

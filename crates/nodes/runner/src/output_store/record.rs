@@ -35,10 +35,14 @@ pub struct RecordHeader {
     /// checksum.
     pub made_from: Option<Hash>,
     pub table: Arc<PieceTable>,
-    /// Present if only some of the table's pieces follow.
-    pub kept: Option<PieceRange>,
+    /// How many of the table's last pieces were left out.
+    pub omitted: usize,
     /// Present if the pieces have bytes in common, which are stored once.
     pub layout: Option<SharedLayout>,
+    /// How many of its first pieces were left out, as earlier passes'. Earlier releases did not write this, so it follows the
+    /// other fields, and only if it is not 0.
+    #[serde(skip)]
+    pub skipped: u32,
 }
 
 /// For each piece, the ranges that it is made of, counted from the end of the header.
@@ -49,13 +53,21 @@ pub const LAYOUT_RANGES_MAX: usize = 65_536;
 
 impl RecordHeader {
     pub fn new(job: JobId, task: TaskId, table: Arc<PieceTable>, kept: PieceRange) -> Self {
-        let kept = Some(kept).filter(|&kept| kept != PieceRange::ALL);
-        Self { job, task, made_from: None, table, kept, layout: None }
+        let Range { start, end } = kept.among(table.0.len() as u32);
+        let omitted = table.0.len() - end as usize;
+        Self { job, task, made_from: None, table, omitted, layout: None, skipped: start }
     }
 
-    /// Where in the table the pieces are that follow the header.
+    /// The pieces that follow the header.
+    pub fn kept(&self) -> PieceRange {
+        let end =
+            if self.omitted == 0 { u32::MAX } else { self.table.0.len().saturating_sub(self.omitted) as u32 };
+        PieceRange { start: self.skipped, end }
+    }
+
+    /// Where in the table they are.
     pub fn held_places(&self) -> Range<usize> {
-        let Range { start, end } = self.kept.unwrap_or_default().among(self.table.0.len() as u32);
+        let Range { start, end } = self.kept().among(self.table.0.len() as u32);
         start as usize..end as usize
     }
 
@@ -75,14 +87,19 @@ impl RecordHeader {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("a label always serializes");
+        let mut body = postcard::to_stdvec(self).expect("a label always serializes");
+        body.extend(self.skipped_bytes().into_iter().flatten());
         [&(body.len() as u32).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
     }
 
     /// The length of what [`encode`](Self::encode) returns.
     pub fn encoded_bytes(&self) -> u64 {
         let body = postcard::experimental::serialized_size(self).expect("a label always serializes");
-        (PREFIX_BYTES + body) as u64
+        (PREFIX_BYTES + body + self.skipped_bytes().map_or(0, |bytes| bytes.len())) as u64
+    }
+
+    fn skipped_bytes(&self) -> Option<[u8; 4]> {
+        (self.skipped > 0).then(|| self.skipped.to_le_bytes())
     }
 
     /// Reads the header that takes up this range of a file.
@@ -103,7 +120,9 @@ impl RecordHeader {
             Some(u32::from_le_bytes(*length) as usize).filter(|&length| length <= HEADER_BYTES_MAX)?;
         let mut body = vec![0; length];
         from.read_exact(&mut body).ok().filter(|()| Hash::of(&body).0 == checksum)?;
-        Some((postcard::from_bytes(&body).ok()?, (PREFIX_BYTES + length) as u64))
+        let (header, rest) = postcard::take_from_bytes(&body).ok()?;
+        let skipped = rest.try_into().map_or(0, u32::from_le_bytes);
+        Some((Self { skipped, ..header }, (PREFIX_BYTES + length) as u64))
     }
 }
 
@@ -167,7 +186,7 @@ mod tests {
         #[test]
         fn damage_loses_records_and_never_changes_one(at: usize, flip in 1..=255u8, cut: bool) {
             let table = Arc::new(PieceTable(vec![PieceRef::of(b"one"), PieceRef::of(b"two")]));
-            let header = RecordHeader { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, kept: None, layout: None };
+            let header = RecordHeader { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0, layout: None, skipped: 0 };
             let mut bytes = [&header.encode()[..], b"onetwo"].concat().repeat(3);
             let (at, record_bytes) = (at % bytes.len(), bytes.len() / 3);
             if cut { bytes.truncate(at) } else { bytes[at] ^= flip }

@@ -364,11 +364,11 @@ impl Node {
         }
     }
 
-    /// The next report that is not of progress.
+    /// The next report that is not of progress, or of pieces' sizes.
     pub async fn report(&mut self) -> Report {
         loop {
             match self.any_report().await {
-                Report::Progress(_) => {}
+                Report::Progress(_) | Report::LargePieces { .. } => {}
                 report => return report,
             }
         }
