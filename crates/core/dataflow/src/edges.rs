@@ -67,6 +67,11 @@ impl Pipeline {
         self.producer_stage(stage)
             .is_some_and(|producer| self.stage(producer).proof_method == ProofMethod::NextSeal)
     }
+
+    /// Whether the seals of `stage` read the next stage's outputs: see [`ProofMethod::JointSeal`].
+    pub fn has_joint_seals(&self, stage: u8) -> bool {
+        self.consumer_stage(stage).is_some_and(|next| self.stage(next).proof_method == ProofMethod::JointSeal)
+    }
 }
 
 /// Between tasks.
@@ -113,6 +118,20 @@ impl Pipeline {
             }
         });
         indexes.map(move |index| TaskId::new(stage.expect("there is a consumer"), index))
+    }
+
+    /// The stage, and the tasks of it, whose outputs the seal of `task` reads.
+    pub fn sealed_tasks(&self, task: TaskId) -> (u8, Range<u32>) {
+        match self.consumer_stage(task.stage).filter(|_| self.has_joint_seals(task.stage)) {
+            Some(next) => (next, share(task.index, self.stage(task.stage).tasks, self.stage(next).tasks)),
+            None => (task.stage, task.index..task.index + 1),
+        }
+    }
+
+    /// The task whose joint seal reads the output of `task`, if there is one.
+    pub fn joint_sealer(&self, task: TaskId) -> Option<TaskId> {
+        let is_joint = self.stage(task.stage).proof_method == ProofMethod::JointSeal;
+        is_joint.then(|| self.producers(task).next()).flatten()
     }
 
     /// How many pieces `task` writes.

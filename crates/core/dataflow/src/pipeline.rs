@@ -103,6 +103,9 @@ pub enum ProofMethod {
     NotaryRun,
     /// This many drawn accounts run it again from proven inputs, and all agree. Retries take more: see [`Risk`].
     FullAudit(u8),
+    /// The seal of each task of the stage before reads the outputs of that task's consumers, all together, in place of its
+    /// own. That proves those outputs, and says nothing of what they were made from.
+    JointSeal,
 }
 
 impl Pipeline {

@@ -138,6 +138,19 @@ impl Pipeline {
                     "only a first stage that feeds a sealed shuffle, and no result, may go without proof",
                 )
             }
+            ProofMethod::JointSeal => {
+                let follows_a_sealed_shuffle = at == 2
+                    && self.stages[0].proof_method == ProofMethod::NextSeal
+                    && !self.stages[1].writes_result();
+                let is_run_again = |next: &Stage| next.proof_method == ProofMethod::NotaryRun;
+                require(
+                    follows_a_sealed_shuffle
+                        && stage.edge == Edge::FanOut
+                        && self.stages.get(at + 1).is_none_or(is_run_again)
+                        && !self.has_user_seals(),
+                    "only a built-in stage that fans out from a sealed shuffle may share its seals",
+                )
+            }
             ProofMethod::Seal | ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => Ok(()),
         }
     }

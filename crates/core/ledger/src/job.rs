@@ -381,7 +381,9 @@ impl Job {
         if let Some(mappers) = self.pipeline.shuffled_from(task.stage) {
             return self.stage_proven(mappers);
         }
-        self.pipeline.producers(task).all(|producer| self.task(producer).proven)
+        // A joint seal says nothing of what its members read.
+        self.pipeline.joint_sealer(task).is_none()
+            && self.pipeline.producers(task).all(|producer| self.task(producer).proven)
     }
 
     /// Whether every task of the stage is proven.

@@ -5,12 +5,14 @@
 //! - `audit`: who is drawn to check it, and what their silence means.
 //! - `spot_check`: a notary's look at a few of a mapper's pieces, before the reducers read it.
 //! - `verdict`: a notary's run settles a dispute and names the liars.
+//! - `joint_seal`: one seal for a task and its consumers, and whom it accuses if it breaks.
 //! - `lineage`: what a replaced output or a conviction undoes, and what it leaves alone.
 //! - `loss`: what the store has lost is made again.
 //! - `proof`: what counts as proof, and when the job may finalize.
 
 mod audit;
 mod commit;
+mod joint_seal;
 mod lineage;
 mod loss;
 mod proof;
@@ -34,8 +36,10 @@ pub(crate) struct Work<'a> {
 impl Work<'_> {
     /// The only way to change a task. The stage's figures, and all proofs that rest on the task, follow.
     fn update(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
+        let before = self.job.task(id).root();
         self.write(id, change);
         self.review_proof(id);
+        self.review_joint_seal(id, before);
     }
 
     fn write(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {

@@ -32,6 +32,18 @@ pub trait Seal: Send + Sync {
         workspace: &Workspace,
     ) -> Result<Tallied, Fault>;
 
+    /// For a stage with [joint seals](assay_dataflow::ProofMethod::JointSeal): checks the form of the outputs of all of
+    /// `task`'s consumers, whose pieces come one output after another, and tallies them together.
+    fn tally_jointly(
+        &self,
+        _key: &TallyKey,
+        _task: TaskId,
+        _outputs: &[Piece],
+        _workspace: &Workspace,
+    ) -> Result<Tally, Fault> {
+        Err(Fault::Rejected("this program has no joint seal".into()))
+    }
+
     /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of
     /// a broken seal, compares it with what the producer's parts imply, by [`Tally::has_same_runs`].
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault>;
@@ -59,7 +71,7 @@ pub trait Seal: Send + Sync {
         u64::MAX
     }
 
-    /// The most bytes that are worth fetching from a worker, for a sealed task whose output should tally to `expected`.
+    /// The most bytes that are worth fetching from a worker, for a seal of `task` that should find the tally `expected`.
     ///
     /// If the worker claims more, a notary runs the task instead. That convicts no honest worker, so it is only a loss of
     /// time if an unusual input exceeds this limit.

@@ -104,7 +104,7 @@ pub enum Finding {
     /// If the seal holds, the task's result files and the tallies that it implies are in the store, and the
     /// notary holds the pieces that the next stage reads.
     Sealed {
-        /// The output that was checked.
+        /// The output that was checked. For a joint seal, the [`manifest()`] of those that were.
         root: Root,
         /// Which of the job's tally keys was used.
         tally_round: u8,
@@ -113,7 +113,7 @@ pub enum Finding {
     },
     /// In place of `Sealed`: the output claims to be longer than its inputs should make it, and was not fetched.
     Oversized {
-        /// The output that was not fetched.
+        /// What was not fetched, as in `Sealed`.
         root: Root,
     },
     /// The task's result files are in the store, and the notary holds its output.

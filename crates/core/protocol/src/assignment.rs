@@ -1,6 +1,6 @@
 //! What a runner is asked to do, and the capability that lets it fetch the data for that.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use assay_commitment::{NodeId, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, ReadSet, TaskId};
@@ -27,7 +27,7 @@ pub enum AttemptKind {
     Adjudicate,
     /// Notaries only: tally a few random pieces of a mapper's output. Ends in `Finding::SpotChecked`.
     SpotCheck,
-    /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed` or `Oversized`.
+    /// Notaries only: fetch a task's output, or its consumers' for a joint seal, and check its seal. Ends in `Finding::Sealed` or `Oversized`.
     Seal,
     /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Persisted`.
     Persist,
@@ -42,6 +42,19 @@ impl AttemptKind {
     /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
     pub fn runs_kernel(self) -> bool {
         matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Adjudicate)
+    }
+
+    /// Whether it reads the outputs of the task's consumers.
+    pub fn is_joint_seal(self, pipeline: &Pipeline, task: TaskId) -> bool {
+        self == Self::Seal && pipeline.has_joint_seals(task.stage)
+    }
+
+    /// For an attempt that does not run the kernel: the stage, and the tasks of it, whose outputs it reads.
+    pub fn outputs_read(self, pipeline: &Pipeline, task: TaskId) -> (u8, Range<u32>) {
+        match self {
+            Self::Seal => pipeline.sealed_tasks(task),
+            _ => (task.stage, task.index..task.index + 1),
+        }
     }
 
     /// Whether a job can finalize without it: a copy, a prefetch, or an audit of an output that is proven in another
@@ -76,7 +89,7 @@ pub struct Assignment {
     /// For a reducer of a job whose input is still being uploaded. It reads every mapper, and `pipeline` has only a ceiling on
     /// their number. It collects their pieces, but runs and signs nothing before [`InputClosed`](crate::ToRunner::InputClosed).
     pub awaits_close: bool,
-    /// The outputs to fetch: the task's producers if the attempt runs the kernel, and otherwise the task's own. An
+    /// The outputs to fetch: the task's producers if the attempt runs the kernel, and otherwise [`AttemptKind::outputs_read`]. An
     /// all-to-all task may start before all are known: the rest follow in
     /// [`ToRunner::Sources`](crate::ToRunner::Sources).
     pub sources: Arc<Vec<Source>>,
@@ -157,6 +170,13 @@ pub enum Grant {
     Output,
     /// An upload's attachments, and none of its parts.
     Attachments,
+    /// Every piece of the outputs that a joint seal reads.
+    JointOutputs {
+        /// The stage after the task's.
+        stage: u8,
+        /// The task's consumers.
+        tasks: Range<u32>,
+    },
 }
 
 impl Statement for FetchCapability {
@@ -182,6 +202,10 @@ impl Grant {
     pub fn of(kind: AttemptKind, pipeline: &Pipeline, task: TaskId) -> Self {
         match kind.runs_kernel() {
             true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
+            false if kind.is_joint_seal(pipeline, task) => {
+                let (stage, tasks) = pipeline.sealed_tasks(task);
+                Self::JointOutputs { stage, tasks }
+            }
             false => Self::Output,
         }
     }
@@ -220,6 +244,7 @@ impl FetchCapability {
         match self.grant {
             Grant::Inputs { stage, .. } => stage,
             Grant::Output => Some(self.task.stage),
+            Grant::JointOutputs { stage, .. } => Some(stage),
             Grant::Attachments => None,
         }
     }
@@ -228,6 +253,9 @@ impl FetchCapability {
     pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
         match &self.grant {
             Grant::Output => producer == self.task,
+            Grant::JointOutputs { stage, tasks } => {
+                *stage == producer.stage && tasks.contains(&producer.index)
+            }
             Grant::Attachments => false,
             Grant::Inputs { stage, reads } => {
                 *stage == Some(producer.stage)

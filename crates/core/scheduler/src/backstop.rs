@@ -63,7 +63,9 @@ pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSiz
     };
     let compute_s: f64 = pipeline.stages.iter().filter_map(fuel_s).sum();
 
-    let stage = pipeline.stage(stage);
+    // The members of a joint seal wait for each other, and are read as one.
+    let sealer = pipeline.joint_sealer(TaskId::new(stage, 0));
+    let stage = pipeline.stage(sealer.map_or(stage, |sealer| sealer.stage));
     let attached: f64 = pipeline.program.attachments.iter().map(|piece| piece.bytes as f64).sum();
     let transfer_s =
         (attached + runs_each(stage) * input_bytes as f64 / f64::from(stage.tasks)) / ALLOWANCE_INPUT_RATE;

@@ -13,6 +13,7 @@ pub(crate) mod prefetch;
 pub(crate) mod reach;
 pub(crate) mod redo;
 pub(crate) mod retry;
+pub(crate) mod seals;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
 pub(crate) mod sources;

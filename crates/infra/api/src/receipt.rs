@@ -168,7 +168,11 @@ impl StageProof {
         let proof = |stage: &assay_dataflow::Stage| Self {
             name: stage.name.clone(),
             tasks: stage.tasks,
-            proof_method: stage.proof_method,
+            // Older clients can read a receipt only if it names methods that they know.
+            proof_method: match stage.proof_method {
+                ProofMethod::JointSeal => ProofMethod::Seal,
+                proof_method => proof_method,
+            },
             proven_by: match stage.proof_method {
                 ProofMethod::Seal if pipeline.has_user_seals() => {
                     "the submitter's own seal, run by a notary on every output".into()
@@ -185,7 +189,9 @@ impl StageProof {
             ProofMethod::NextSeal => {
                 "the grid's own servers, which check the next stage's output against the input".into()
             }
-            ProofMethod::Seal => "the grid's own servers, which check every output".into(),
+            ProofMethod::Seal | ProofMethod::JointSeal => {
+                "the grid's own servers, which check every output".into()
+            }
             ProofMethod::NotaryRun => "the grid's own servers, which run every task again".into(),
             ProofMethod::FullAudit(0) => "nothing: the workers were taken at their word".into(),
             ProofMethod::FullAudit(1) => "1 audit of every task".into(),

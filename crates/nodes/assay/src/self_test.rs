@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V6: &str = "8f09b64bc5b5efb880b6868ee58d4bb5ba7021db6f76ed896ca57926dc24774b";
+const TIDEWATER_V6: &str = "6c94dd9ce40fb3b1dcc9351200238138cfc14731301525b147857b3b669b80ff";
 const SANDBOX_V7: &str = "5829462d5e8de110d7d63da1e878dd0dfe2fece15aef42326b05f9bf6f1c15d9";
 
 macro_rules! vector {

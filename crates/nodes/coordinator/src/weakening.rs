@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use assay_dataflow::{Pipeline, ProofMethod};
+use assay_dataflow::{Extra, Pipeline, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,10 @@ impl Weakening {
             Assurance::None => (0, AuditPolicy::Fixed(0.0)),
         };
         for stage in &mut pipeline.stages {
+            if stage.proof_method == ProofMethod::JointSeal {
+                // It would be stored with the shards, and nobody would read it.
+                stage.extras.retain(|extra| *extra != Extra::Witness);
+            }
             stage.proof_method = ProofMethod::FullAudit(auditors);
         }
         audits

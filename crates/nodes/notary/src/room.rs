@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_commitment::PieceRef;
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
 use assay_protocol::{Ask, Assignment, DISK_BLOCK_BYTES, Denial, Reply};
 use rand::seq::IteratorRandom;
@@ -34,11 +34,11 @@ impl Notary {
     }
 
     /// Likewise, for `bytes` of an output that has been proven.
-    pub async fn claim_room(&self, assignment: &Assignment, bytes: u64) -> Result<(), Error> {
+    pub async fn claim_room(&self, assignment: &Assignment, task: TaskId, bytes: u64) -> Result<(), Error> {
         if bytes <= assignment.granted_bytes {
             return Ok(());
         }
-        self.ask_for_room(Ask::Grow { job: assignment.job, task: assignment.task, bytes }).await
+        self.ask_for_room(Ask::Grow { job: assignment.job, task, bytes }).await
     }
 
     async fn ask_for_room(&self, ask: Ask) -> Result<(), Error> {

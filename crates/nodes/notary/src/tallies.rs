@@ -123,7 +123,7 @@ impl Notary {
         let is_tallied = match draft.stage(stage).proof_method {
             ProofMethod::NextSeal => true,
             ProofMethod::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
-            ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => false,
+            ProofMethod::NotaryRun | ProofMethod::FullAudit(_) | ProofMethod::JointSeal => false,
         };
         if is_tallied {
             self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?;

@@ -3,6 +3,7 @@
 //! An error from any step gives the attempt up, and nothing is signed. It is never a finding about the task's output.
 
 use std::{
+    collections::BTreeMap,
     io,
     panic::AssertUnwindSafe,
     sync::{Arc, OnceLock},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
+use assay_dataflow::TaskId;
 use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
     Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, LargePiece, PieceRange,
@@ -46,8 +48,8 @@ pub struct Attempt {
     input_cache: Arc<InputCache>,
     /// Keeps the job's program loaded, from its first use to the end of this attempt.
     attachment_cache: OnceLock<Arc<InputCache>>,
-    /// The root of the output that a fetched one may take the place of.
-    superseded: Option<Root>,
+    /// The roots of the outputs that fetched ones may take the place of.
+    superseded: BTreeMap<TaskId, Root>,
 }
 
 /// A task's inputs, in their producers' order.
@@ -92,7 +94,7 @@ impl Attempt {
                 .output_store
                 .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
             attachment_cache: OnceLock::new(),
-            superseded: None,
+            superseded: BTreeMap::new(),
             assignment: Arc::new(assignment),
             capability,
             node,
@@ -127,9 +129,12 @@ impl Attempt {
     async fn perform(&mut self) -> io::Result<Report> {
         let (node, attempt) = (self.node.clone(), self.assignment.attempt);
         // The scheduler chose this attempt without knowing of any output that is stored later, or whose run is still open.
-        let Assignment { job, task, .. } = *self.assignment;
-        let held = self.job_outputs.get(task).map(|output| output.root());
-        self.superseded = held.filter(|_| !node.attempt_table.has_open_output(job, task));
+        let Assignment { job, task, kind, ref pipeline, .. } = *self.assignment;
+        let (stage, read) = kind.outputs_read(pipeline, task);
+        for task in read.map(|index| TaskId::new(stage, index)) {
+            let held = self.job_outputs.get(task).filter(|_| !node.attempt_table.has_open_output(job, task));
+            self.superseded.extend(held.map(|output| (task, output.root())));
+        }
         #[cfg(feature = "lab")]
         if let Some(fault_hooks) = &node.fault_hooks
             && let Some(outcome) = fault_hooks.perform(self).await
@@ -142,7 +147,7 @@ impl Attempt {
                 let kept = self.assignment.kept;
                 let FetchedOutput { root, table, pieces, .. } =
                     self.some_of_output(|table| kept.among(table.0.len() as u32).collect()).await?;
-                self.hold(table, kept, pieces).await?;
+                self.hold(self.assignment.task, table, kept, pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
             _ => {
@@ -218,6 +223,15 @@ impl Attempt {
         Box::pin(fetcher.output(assignment.task, choose, sources)).await
     }
 
+    /// Fetches the outputs that the task's joint seal reads, in order. If they claim more than `bytes_max`, only their tables.
+    pub async fn joint_outputs(&mut self, bytes_max: u64) -> io::Result<Vec<FetchedOutput>> {
+        let Self { node, assignment, capability, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
+        let (stage, members) = assignment.pipeline.sealed_tasks(assignment.task);
+        let pieces = assignment.pipeline.pieces(TaskId::new(stage, members.start));
+        Box::pin(fetcher.joint_outputs(stage, pieces, bytes_max, sources)).await
+    }
+
     /// Runs the kernel and stores its output, unless this runner has already run it on these very pieces.
     pub async fn run(&self, inputs: &TaskInputs) -> io::Result<KernelOutcome> {
         let stopped = CancellationToken::new();
@@ -276,21 +290,22 @@ impl Attempt {
     ///
     /// After a seal or a save, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
     /// what a notary takes in. The result's files are in the store.
-    pub async fn store_output(&self, mut pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
+    pub async fn store_output(&self, task: TaskId, mut pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let kept = self.kept_after_check();
+        let kept = self.kept_after_check(task);
         pieces.truncate(kept.end as usize);
-        self.hold(table, kept, pieces).await
+        self.hold(task, table, kept, pieces).await
     }
 
     async fn hold(
         &self,
+        task: TaskId,
         table: Arc<PieceTable>,
         kept: PieceRange,
         pieces: Vec<Piece>,
     ) -> io::Result<Arc<HeldOutput>> {
-        let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
-        let superseded = self.superseded;
+        let (node, job_outputs) = (self.node.clone(), self.job_outputs.clone());
+        let superseded = self.superseded.get(&task).copied();
         tokio::task::spawn_blocking(move || {
             node.output_store.put_fetched(&job_outputs, task, table, kept, pieces, superseded)
         })
@@ -298,8 +313,8 @@ impl Attempt {
     }
 
     /// Like [`store_output`](Self::store_output), for a notary's copy that the job can do without. The leader hears if it has no room.
-    pub async fn store_output_if_room(&self, pieces: Vec<Piece>) -> io::Result<()> {
-        match self.store_output(pieces).await {
+    pub async fn store_output_if_room(&self, task: TaskId, pieces: Vec<Piece>) -> io::Result<()> {
+        match self.store_output(task, pieces).await {
             Err(error) if !self.report_if_no_room(&error) => Err(error),
             _ => Ok(()),
         }
@@ -314,8 +329,8 @@ impl Attempt {
         true
     }
 
-    fn kept_after_check(&self) -> PieceRange {
-        let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
+    fn kept_after_check(&self, task: TaskId) -> PieceRange {
+        let Assignment { kind, ref pipeline, .. } = *self.assignment;
         // A whole copy that is here already is cut down only if it would take the room of its files a second time.
         let stays_whole = !pipeline.must_store(task.stage)
             && self.job_outputs.get(task).is_some_and(|held| held.kept() == PieceRange::ALL);

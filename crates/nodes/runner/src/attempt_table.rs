@@ -121,6 +121,7 @@ impl AttemptTable {
                 let sources = match &capability.body.grant {
                     _ if assignment.awaits_close => 0,
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
+                    Grant::JointOutputs { tasks, .. } => tasks.len() as u32,
                     Grant::Output | Grant::Attachments => 1,
                 };
                 let tracker = is_watched.then(|| ProgressTracker::new(sources, self.started.elapsed()));

@@ -34,20 +34,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut inputs =
         lab::first_reducers_pieces(&pipeline, job_bases, thread::available_parallelism()?.get())?;
     let mut costs = vec![("count", 0.0, inputs.iter().map(|piece| piece.name().bytes).sum())];
-    let mut spectrum = Vec::new();
-    for (stage, name, extra) in [(1, "shuffle", "  seal, witness"), (2, "graph", "  seal, shard")] {
-        let (task, mut output, start) = (TaskId::new(stage, 0), vec![Vec::new(); 2], Instant::now());
+    for (stage, name) in [(1, "shuffle"), (2, "graph")] {
+        let task = TaskId::new(stage, 0);
+        let (mut output, start) = (vec![Vec::new(); pipeline.pieces(task) as usize], Instant::now());
         program.run(task, &inputs, &mut output, &workspace)?;
-        costs.push((name, start.elapsed().as_secs_f64(), output[0].len() as u64));
-        spectrum.clone_from(&output[0]);
+        costs.push((name, start.elapsed().as_secs_f64(), output.iter().map(|it| it.len() as u64).sum()));
         inputs = output.into_iter().map(Piece::from_bytes).collect();
-        let start = Instant::now();
-        seal.tally_output(&key, task, &inputs, &workspace)?;
-        costs.push((extra, start.elapsed().as_secs_f64(), inputs.remove(1).name().bytes));
     }
+    let start = Instant::now();
+    seal.tally_jointly(&key, TaskId::new(1, 0), &inputs, &workspace)?;
+    let [digest, shard, witness] = &inputs[..] else { return Err("a graph task writes three pieces".into()) };
+    costs.push(("  seal", start.elapsed().as_secs_f64(), shard.name().bytes + witness.name().bytes));
 
     // A digest starts with its spectrum, whose k-mers tell how many bases the slice stands for.
-    let lines = lab::spectrum_of(&spectrum)?;
+    let lines = lab::spectrum_of(&digest.to_bytes()?)?;
     let sum = |weight: fn(u64) -> u64| {
         lines.iter().map(|&(count, kmers)| (weight(count) * kmers) as f64).sum::<f64>()
     };
@@ -67,8 +67,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     println!(
         "{:.3} bytes a weak k-mer, {:.3} a solid one",
-        costs[2].2 as f64 / weak,
-        costs[1].2 as f64 / solid
+        witness.name().bytes as f64 / weak,
+        shard.name().bytes as f64 / solid
     );
     Ok(())
 }

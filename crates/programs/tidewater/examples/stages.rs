@@ -60,13 +60,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             passed_on += read_next.iter().map(Vec::len).sum::<usize>() as u64;
             extra += extras.iter().map(Vec::len).sum::<usize>() as u64;
             let output: Vec<_> = output.into_iter().map(Piece::from_bytes).collect();
-            if spec.proof_method == ProofMethod::Seal {
-                timed(&mut sealing, || seal.tally_output(&key, task, &output, &workspace))?;
-            }
             outputs.push(output);
         }
         report(&spec.name, running, passed_on);
-        if spec.proof_method == ProofMethod::Seal {
+        if spec.proof_method == ProofMethod::JointSeal {
+            for reducer in (0..before.len() as u32).map(|index| TaskId::new(stage - 1, index)) {
+                let (_, members) = pipeline.sealed_tasks(reducer);
+                let pieces = outputs[members.start as usize..members.end as usize].concat();
+                timed(&mut sealing, || seal.tally_jointly(&key, reducer, &pieces, &workspace))?;
+            }
             report("  seal, extra", sealing, extra);
         }
     }

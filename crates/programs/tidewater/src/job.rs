@@ -89,9 +89,30 @@ impl KmerJob {
         self.pipeline.consumer_stage(task.stage).is_none()
     }
 
-    /// Whether reducers also write their weak k-mers, for the seal. Only the reference, which nobody seals, does not.
-    pub fn has_witnesses(&self) -> bool {
-        self.pipeline.stage(SHUFFLE).extras.contains(&Extra::Witness)
+    pub fn witnesses(&self) -> Witnesses {
+        Witnesses::of(&self.pipeline)
+    }
+}
+
+/// Which tasks write the weak k-mers for the seal to read. No result holds them, but the input's tally does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witnesses {
+    /// Nothing is sealed, as in the reference.
+    None,
+    /// Tables and shards have seals of their own, so notaries read the solid k-mers twice.
+    OfReducers,
+    /// A reducer hands its weak k-mers to its graph tasks, and one seal checks what those write.
+    OfGraphTasks,
+}
+
+impl Witnesses {
+    pub fn of(pipeline: &Pipeline) -> Self {
+        let has_witness = |stage| pipeline.stage(stage).extras.contains(&Extra::Witness);
+        match (has_witness(SHUFFLE), has_witness(GRAPH)) {
+            (true, _) => Self::OfReducers,
+            (false, true) => Self::OfGraphTasks,
+            (false, false) => Self::None,
+        }
     }
 }
 

@@ -54,8 +54,8 @@ pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_
 pub const NAME: &str = "tidewater";
 /// The version of the kernels. It changes whenever any byte of any task's output could.
 pub const VERSION: u32 = 6;
-/// The version whose parts are [packed for one k](PackedFor::OneK). It differs in nothing else. Stored parts of that kind do
-/// not say which k that was, so only a job of this version reads them.
+/// The version whose parts are [packed for one k](PackedFor::OneK), and whose tables have seals of their own. Stored parts of that
+/// kind do not say which k that was, so only a job of this version reads them.
 pub const ONE_K_VERSION: u32 = 5;
 /// The version of a result's files, and of how its root is computed. It is apart from [`VERSION`] so that a kernel can
 /// change, and its results still have the same root. Published results must verify for ever, so code for an earlier

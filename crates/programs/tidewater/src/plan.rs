@@ -18,7 +18,7 @@ pub use self::{
     early::{EarlyPlan, InputSize, MAPPERS_CEILING, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early},
     part_sizes::{PIPE_PART_BYTES_MIN, cutting},
 };
-use crate::Params;
+use crate::{ONE_K_VERSION, Params, job::Witnesses};
 
 /// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and
 /// a lost one is cheap. There are more than the minimum only if each piece still holds `PIECE_BASES_COMFORTABLE`. A holder
@@ -49,6 +49,8 @@ const SHUFFLE_OVER_TABLES: u64 = 3;
 /// The 9.5 trillion bases of 20 TB of FASTQ make 396,000 graph tasks.
 const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
+/// The most graph tasks that share a seal. They run on their reducer's worker, and one lie can have a notary run them all.
+const JOINT_GRAPH_TASKS_MAX: u32 = 512;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
@@ -212,14 +214,33 @@ pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
 
 pub(crate) fn has_our_proof_methods(pipeline: &Pipeline) -> bool {
     is_like_ours(pipeline, |ours, theirs| ours.proof_method == theirs.proof_method)
+        && Witnesses::of(pipeline) != Witnesses::None
 }
 
 fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool) -> bool {
     let [count, shuffle, graph, .., _] = &pipeline.stages[..] else { return false };
-    let ours =
+    let mut ours =
         assemble(pipeline.program.clone(), pipeline.risk, [count.tasks, shuffle.tasks, graph.tasks], &[]);
+    set_witnesses(&mut ours, Witnesses::of(pipeline));
     ours.stages.len() == pipeline.stages.len()
         && ours.stages.iter().zip(&pipeline.stages).all(|(ours, theirs)| are_alike(ours, theirs))
+}
+
+/// Whether a job of these widths has one seal for each table and its shards.
+pub fn is_sealed_jointly(reducers: u32, graph_tasks: u32) -> bool {
+    (reducers..=reducers.saturating_mul(JOINT_GRAPH_TASKS_MAX)).contains(&graph_tasks)
+}
+
+/// Says which tasks write witnesses, and so how tables and shards are sealed.
+pub(crate) fn set_witnesses(pipeline: &mut Pipeline, witnesses: Witnesses) {
+    for (stage, writers) in [(SHUFFLE, Witnesses::OfReducers), (GRAPH, Witnesses::OfGraphTasks)] {
+        let extras = &mut pipeline.stages[usize::from(stage)].extras;
+        extras.retain(|extra| *extra != Extra::Witness);
+        extras.extend((witnesses == writers).then_some(Extra::Witness));
+    }
+    let is_joint = witnesses == Witnesses::OfGraphTasks;
+    pipeline.stages[usize::from(GRAPH)].proof_method =
+        if is_joint { ProofMethod::JointSeal } else { ProofMethod::Seal };
 }
 
 /// A whole number of graph tasks for each reducer.
@@ -254,7 +275,7 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
     };
     let mut stages = vec![
         stage("count", mappers, Edge::FanIn, vec![], room_for(split_bases), ProofMethod::NextSeal),
-        stage("shuffle", reducers, Edge::AllToAll, vec![Extra::Witness], whole, ProofMethod::Seal),
+        stage("shuffle", reducers, Edge::AllToAll, vec![], whole, ProofMethod::Seal),
         stage(
             "graph",
             graph_tasks,
@@ -278,5 +299,8 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
     }
     let result = vec![Extra::File(SPECTRUM_FILE.into()), Extra::File(SUMMARY_FILE.into()), Extra::Root];
     stages.push(stage("summarize", 1, Edge::FanIn, result, SUMMARY_BYTES_MAX, ProofMethod::NotaryRun));
-    Pipeline { program, parts, input_ends: Vec::new(), stages, risk }
+    let mut pipeline = Pipeline { program, parts, input_ends: Vec::new(), stages, risk };
+    let is_joint = pipeline.program.version > ONE_K_VERSION && is_sealed_jointly(reducers, graph_tasks);
+    set_witnesses(&mut pipeline, if is_joint { Witnesses::OfGraphTasks } else { Witnesses::OfReducers });
+    pipeline
 }

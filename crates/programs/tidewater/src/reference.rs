@@ -28,7 +28,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     Error, Params,
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     plan::{self, COUNT, FleetSize, Overrides, SHARD_FOLDER, SHUFFLE},
     result::at,
     stage::summarize::ROOT_PIECE,
@@ -174,7 +174,7 @@ impl<'a> LocalExecutor<'a> {
         (widths.mappers, widths.graph_tasks) =
             (Some(outputs.len() as u32), Some(usual.stage(plan::GRAPH).tasks));
         let mut job = KmerJob::new(&plan::finish(&draft, widths, &sizes))?;
-        job.pipeline.stages[usize::from(SHUFFLE)].extras.clear();
+        plan::set_witnesses(&mut job.pipeline, Witnesses::None);
         Ok((job, outputs))
     }
 

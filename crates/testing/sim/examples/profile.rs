@@ -78,11 +78,6 @@ struct Options {
     /// How much workers' lines vary: the standard deviation of their logarithm
     #[arg(long)]
     link_spread: Option<f64>,
-    /// Shards take nothing of the notaries' link, as if each table and its shards had one seal
-    // It gains 6% at a tenth of the full size. It is off because that seal is not built, and serves only to size the gain
-    // (`journal/early-work.md`).
-    #[arg(long)]
-    joint_seal: bool,
     /// Each notary's link, in Mbit/s
     #[arg(long)]
     notary_mbit: Option<f64>,
@@ -194,9 +189,6 @@ impl Options {
             (profile.notary.down_mbit, profile.notary.up_mbit) = (mbit, mbit);
         }
         profile.link_spread = self.link_spread.unwrap_or(profile.link_spread);
-        if self.joint_seal {
-            profile.job.stages[2].extra.iter_mut().for_each(|(_, bytes)| *bytes /= 1000);
-        }
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);
         (profile.has_failing_lines, profile.small_job_at) = (self.failing_lines, self.small_job_at);
@@ -237,7 +229,7 @@ fn main() {
     println!(
         "simulated: {:.1} s ({:.0} upload), {:.2} of the floor ({:.0} s); {} regenerated of {} tasks; \
          {} notary runs; input sent {:.2} times, and {:.2} between workers; {:.2} GB forwarded; \
-         operator sent {:.2}; wire over payload {:.2}; \
+         operator sent {:.2}, and took in {:.3} GB; wire over payload {:.2}; \
          disks {} MB at most, {} full; {} convicted; {} messages; {}",
         run.seconds,
         run.upload_seconds,
@@ -250,6 +242,7 @@ fn main() {
         run.input_shared_times,
         run.bytes_forwarded as f64 / 1e9,
         run.operator_sent_times,
+        run.bytes_to_notaries as f64 / 1e9,
         run.wire_over_payload,
         run.disk_bytes_max / 1_000_000,
         run.full_disks,

@@ -51,13 +51,17 @@ pub enum Behaviour {
     LiesOnce(u8, Spread),
     /// Makes up no lie of its own, but repeats a friend's lie when it audits or restores that output.
     Colludes,
-    /// Pads each table that it produces as far as a notary will still read it, and serves it at 21 kB/s.
+    /// Pads each table, or jointly sealed shard, that it produces as far as a notary will still read it, and serves it at 21 kB/s.
     Pads,
     /// Spells a few pieces of each of its mappers in another way, and serves them at 21 kB/s.
     Respells,
     /// Like `Respells`, but serves at full speed. It has its false roots found out once half of the reducers are
     /// done, when that costs the most.
     RevealsLieLate,
+    /// Writes a false table, and then the shards that the true one would have given. A joint seal passes those.
+    HidesFalseTable,
+    /// Writes true shards, with their witnesses spelled in another way. A joint seal passes those too.
+    RespellsWitnesses,
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
@@ -134,6 +138,8 @@ impl Behaviour {
                 | Self::Pads
                 | Self::Respells
                 | Self::RevealsLieLate
+                | Self::HidesFalseTable
+                | Self::RespellsWitnesses
         )
     }
 
@@ -245,12 +251,19 @@ impl Sim {
                 self.nodes[who].behaviour = Behaviour::Colludes;
                 self.forge(pieces, flaws, spread)
             }
-            Behaviour::Pads if produces(1) => Some((0..pieces).map(|piece| (piece, PADDED)).collect()),
+            Behaviour::Pads if produces(1 + u8::from(of.pipeline.has_joint_seals(1))) => {
+                Some((0..pieces).map(|piece| (piece, PADDED)).collect())
+            }
             Behaviour::Respells | Behaviour::RevealsLieLate if produces(0) => {
                 // As many as are likely to get past the spot check, which reads one piece in 64.
                 let count = (pieces / 4).clamp(1, 63) as usize;
                 let respelled = index::sample(&mut self.rng, pieces as usize, count);
                 Some(respelled.into_iter().map(|piece| (piece as u32, RESPELLED)).collect())
+            }
+            Behaviour::HidesFalseTable if produces(1) => self.forge(pieces, flaws, Spread::EveryPiece),
+            Behaviour::HidesFalseTable if of.task.stage == 2 && !flaws.is_empty() => Some(Flaws::new()),
+            Behaviour::RespellsWitnesses if produces(2) && flaws.is_empty() => {
+                Some([(pieces - 1, RESPELLED)].into())
             }
             Behaviour::Scripted => match self.scripted_lie(who, of.task, pieces) {
                 Some(lie) => lie,

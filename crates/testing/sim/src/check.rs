@@ -91,7 +91,9 @@ impl Sim {
             assert!(self.is_right(job.id) || !self.is_sound(job), "finalized a wrong result");
         }
         if job.ending.is_none() && job.progress.tasks <= TASKS_WATCHED_MAX && self.is_sound(job) {
-            for (id, task) in job.tasks().filter(|(_, task)| task.proven) {
+            // A joint seal proves its members. What they read may be false, and is in no result.
+            let is_proven = |id: TaskId| job.task(id).proven && !job.pipeline.has_joint_seals(id.stage);
+            for (id, task) in job.tasks().filter(|&(id, _)| is_proven(id)) {
                 assert!(
                     task.root().is_some_and(|root| self.jobs[&job.id].is_right(root)),
                     "{id:?} is proven and wrong"

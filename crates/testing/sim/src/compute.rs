@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use assay_commitment::{Hash, PieceRef, Root};
+use assay_dataflow::TaskId;
 use assay_ledger::{Command, Outcome};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX,
@@ -49,7 +50,8 @@ impl Sim {
         }
         let assignment = assignment.clone();
         let must_hold = assignment.kind.runs_kernel() || assignment.kind == AttemptKind::Copy;
-        let bytes = if must_hold { self.jobs[&assignment.job].kept_bytes(&assignment) } else { 0 };
+        let bytes =
+            if must_hold { self.jobs[&assignment.job].kept_bytes(&assignment, assignment.task) } else { 0 };
         if !node.claim_disk(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
         }
@@ -113,18 +115,17 @@ impl Sim {
         if self.store.is_none() || !writes_to_store(assignment) || kind == AttemptKind::Publish {
             return true;
         }
-        let hash = Hash::of_value("stored", &(job, task));
+        let name = |task, bytes| PieceRef { hash: Hash::of_value("stored", &(job, task)), bytes };
         if kind.runs_kernel() {
             let bytes = u64::from(pipeline.pieces(task)) * size_of::<PieceRef>() as u64;
-            return self.save(job, ObjectKind::Table, PieceRef { hash, bytes });
+            return self.save(job, ObjectKind::Table, name(task, bytes));
         }
-        if !pipeline.must_store(task.stage) {
-            return true;
-        }
-        let bytes = self.jobs[&job].model.extra_bytes(task);
-        let grow = Command::Grow { job, task, bytes, at: self.now.as_secs() };
-        let is_granted = bytes <= granted_bytes || self.leader.append(grow) == Outcome::Done;
-        is_granted && self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
+        outputs_read(assignment).filter(|task| pipeline.must_store(task.stage)).all(|task| {
+            let bytes = self.jobs[&job].model.extra_bytes(task);
+            let grow = Command::Grow { job, task, bytes, at: self.now.as_secs() };
+            let is_granted = bytes <= granted_bytes || self.leader.append(grow) == Outcome::Done;
+            is_granted && self.save(job, ObjectKind::Result, name(task, bytes))
+        })
     }
 
     /// Ends an attempt that has not finished, for want of room on its own disk or in the store.
@@ -141,13 +142,8 @@ impl Sim {
     }
 
     /// Keeps an output, for which there is room.
-    fn hold(
-        &mut self,
-        who: NodeIndex,
-        &Assignment { job, task, kept, .. }: &Assignment,
-        root: Root,
-        bytes: u64,
-    ) {
+    fn hold(&mut self, who: NodeIndex, of: &Assignment, task: TaskId, root: Root, bytes: u64) {
+        let Assignment { job, kept, .. } = *of;
         let node = &mut self.nodes[who];
         node.disk.put((job, task), root, kept, bytes, node.machine.disk_bytes);
         let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
@@ -159,7 +155,7 @@ impl Sim {
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
         let output = self.output_to_sign(who, assignment, truth);
         let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
-        self.hold(who, assignment, root, self.jobs[&job].kept_bytes(assignment));
+        self.hold(who, assignment, task, root, self.jobs[&job].kept_bytes(assignment, task));
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
         let table = match inline {
@@ -216,35 +212,37 @@ impl Sim {
     }
 
     fn seal(&mut self, who: NodeIndex, attempt: &SimAttempt) -> Finding {
-        let Assignment { job, task, tally_round, .. } = attempt.assignment;
-        let root = attempt.fetch.roots().next().expect("it fetched the output");
-        let holds = self.jobs[&job].is_right(root)
-            && self.jobs[&job].flaws(root).next().is_none()
+        let Assignment { job, task, tally_round, ref pipeline, .. } = attempt.assignment;
+        let (data, is_joint) = (&self.jobs[&job], pipeline.has_joint_seals(task.stage));
+        // A joint seal admits any spelling of a witness.
+        let passes = |root| data.is_right(root) && (is_joint || data.flaws(root).next().is_none());
+        let holds = attempt.fetch.roots().all(passes)
             && !(tally_round == 0 && self.faulty_tallies.contains(&(job, task)));
         if holds {
             self.hold_fetched(who, attempt);
-            self.stored.insert(root);
+            self.stored.extend(attempt.fetch.roots());
         }
+        let first = attempt.fetch.roots().next().expect("it fetched an output");
+        let root = if is_joint { Root(manifest(attempt.fetch.roots())) } else { first };
         Finding::Sealed { root, tally_round, holds }
     }
 
+    /// Holds each output that the attempt has fetched, and returns the first one's root.
     fn hold_fetched(&mut self, who: NodeIndex, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Root {
-        let root = fetch.roots().next().expect("it fetched the output");
-        let Assignment { job, task, attempt, kind, ref pipeline, .. } = *assignment;
-        let data = &self.jobs[&job];
-        let is_stored =
-            matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && pipeline.must_store(task.stage);
-        let bytes = data.kept_bytes(assignment).saturating_sub(if is_stored {
-            data.model.extra_bytes(task)
-        } else {
-            0
-        });
-        if self.nodes[who].has_room_for(bytes) {
-            self.hold(who, assignment, root, bytes);
-        } else if self.nodes[who].disk.output((job, task)) != Some(root) {
-            self.report(who, Report::NoRoom { attempt, upload_bytes: self.open_upload_bytes });
+        let Assignment { job, attempt, kind, ref pipeline, .. } = *assignment;
+        for (task, root) in outputs_read(assignment).zip(fetch.roots()) {
+            let data = &self.jobs[&job];
+            let is_stored =
+                matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && pipeline.must_store(task.stage);
+            let dropped = data.model.extra_bytes(task) + data.model.joint_witness_bytes(task);
+            let bytes = data.kept_bytes(assignment, task).saturating_sub(if is_stored { dropped } else { 0 });
+            if self.nodes[who].has_room_for(bytes) {
+                self.hold(who, assignment, task, root, bytes);
+            } else if self.nodes[who].disk.output((job, task)) != Some(root) {
+                self.report(who, Report::NoRoom { attempt, upload_bytes: self.open_upload_bytes });
+            }
         }
-        root
+        fetch.roots().next().expect("it fetched an output")
     }
 
     /// The notary lists whatever the ledger has. The checker notes what that listing is worth.
@@ -261,6 +259,11 @@ impl Sim {
             bytes: self.jobs[&job.id].model.result_bytes(),
         }
     }
+}
+
+fn outputs_read(assignment: &Assignment) -> impl Iterator<Item = TaskId> + use<> {
+    let (stage, tasks) = assignment.kind.outputs_read(&assignment.pipeline, assignment.task);
+    tasks.map(move |index| TaskId::new(stage, index))
 }
 
 /// Notaries save what they seal, keep and publish, and whoever makes an output stores its table if that is long.

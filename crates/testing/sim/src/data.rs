@@ -91,8 +91,8 @@ impl JobData {
     }
 
     /// The size of those pieces of its task's output that an attempt keeps.
-    pub fn kept_bytes(&self, of: &Assignment) -> u64 {
-        of.kept.share_of(self.output_bytes(of.task), self.pipeline.pieces(of.task))
+    pub fn kept_bytes(&self, of: &Assignment, task: TaskId) -> u64 {
+        of.kept.share_of(self.output_bytes(task), self.pipeline.pieces(task))
     }
 
     /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.

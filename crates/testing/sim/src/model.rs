@@ -135,6 +135,8 @@ pub struct StageModel {
     pub forward_bytes: u64,
     /// A piece that only a notary reads, and its size.
     pub extra: Option<(Extra, u64)>,
+    /// The size of the witnesses that it writes besides, if it is sealed jointly.
+    pub joint_witness_bytes: u64,
     /// Seconds of one core to run it.
     pub run_cpu_s: f64,
     /// Seconds of one core to seal it.
@@ -145,6 +147,17 @@ pub struct StageModel {
 const BUILT_IN_SECONDS_PER_BYTE_MAX: f64 = 1e-6;
 
 impl StageModel {
+    /// The pieces that only a notary reads, and their sizes.
+    pub fn extras(&self) -> impl Iterator<Item = (Extra, u64)> {
+        let is_joint = self.proof_method == ProofMethod::JointSeal;
+        self.extra.clone().into_iter().chain(is_joint.then_some((Extra::Witness, self.joint_witness_bytes)))
+    }
+
+    /// All that it writes.
+    pub fn written_bytes(&self) -> u64 {
+        self.forward_bytes + self.extras().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
     /// A stage that is heavier than any built-in one is a user's, and so has to declare its fuel. It declares the least it can.
     fn budget(&self, input_bytes: u64) -> Option<Budget> {
         let each = |cpu_s: f64| (cpu_s / f64::from(self.tasks)).ceil() as u32;
@@ -164,7 +177,7 @@ impl JobModel {
             name: of.name.into(),
             tasks: of.tasks,
             edge: of.edge,
-            extras: of.extra.iter().map(|(extra, _)| extra.clone()).collect(),
+            extras: of.extras().map(|(extra, _)| extra).collect(),
             output_bytes_max: u64::MAX / 2,
             budget: of.budget(self.input_bytes),
             proof_method: of.proof_method,
@@ -188,6 +201,17 @@ impl JobModel {
     /// The same job with one proof method throughout, as under weakened assurance or with a kernel that has no tally.
     pub fn with_proof_method(mut self, proof_method: ProofMethod) -> Self {
         self.stages.iter_mut().for_each(|stage| stage.proof_method = proof_method);
+        self
+    }
+
+    /// The same k-mer job with one seal for each table and its shards. Its graph tasks read the weak k-mers, and pass them on.
+    pub fn sealed_jointly(mut self) -> Self {
+        let [_, tables, shards, ..] = &mut self.stages[..] else { panic!("it is no k-mer job") };
+        let (_, weak_bytes) = tables.extra.take().expect("a table has a witness");
+        tables.forward_bytes += weak_bytes;
+        tables.seal_cpu_s += std::mem::take(&mut shards.seal_cpu_s);
+        shards.proof_method = ProofMethod::JointSeal;
+        shards.joint_witness_bytes = weak_bytes;
         self
     }
 
@@ -216,10 +240,8 @@ impl JobModel {
 
     pub(crate) fn piece_bytes(&self, pipeline: &Pipeline, task: TaskId, piece: u32) -> u64 {
         let (stage, forward) = (self.stage(task), pipeline.consumers(task).len() as u64);
-        let of_stage = match &stage.extra {
-            Some((_, bytes)) if u64::from(piece) >= forward => *bytes,
-            _ => stage.forward_bytes / forward,
-        };
+        let extra = u64::from(piece).checked_sub(forward).and_then(|at| stage.extras().nth(at as usize));
+        let of_stage = extra.map_or_else(|| stage.forward_bytes / forward, |(_, bytes)| bytes);
         of_stage / u64::from(stage.tasks)
     }
 
@@ -228,7 +250,17 @@ impl JobModel {
         stage.extra.as_ref().map_or(0, |(_, bytes)| bytes / u64::from(stage.tasks))
     }
 
+    pub(crate) fn joint_witness_bytes(&self, task: TaskId) -> u64 {
+        let stage = self.stage(task);
+        if stage.proof_method == ProofMethod::JointSeal {
+            stage.joint_witness_bytes / u64::from(stage.tasks)
+        } else {
+            0
+        }
+    }
+
     pub(crate) fn output_bytes(&self, task: TaskId) -> u64 {
-        self.stage(task).forward_bytes / u64::from(self.stage(task).tasks) + self.extra_bytes(task)
+        let forward_bytes = self.stage(task).forward_bytes / u64::from(self.stage(task).tasks);
+        forward_bytes + self.extra_bytes(task) + self.joint_witness_bytes(task)
     }
 }

@@ -462,13 +462,24 @@ impl Costs {
     };
 }
 
-/// The four stages over this many bases, with these widths, at round costs.
+/// The four stages over this many bases, with these widths, at round costs. Each table and shard has a seal of its own.
 pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) -> JobModel {
-    job_at(Costs::ROUND, bases, [mappers, reducers, graph_tasks], 200)
+    sealed_separately(Costs::ROUND, bases, [mappers, reducers, graph_tasks], 200)
+}
+
+/// The job that the planner makes of these widths.
+fn job_at(costs: Costs, bases: f64, widths: [u32; 3], fan_in: u32) -> JobModel {
+    let job = sealed_separately(costs, bases, widths, fan_in);
+    if plan::is_sealed_jointly(widths[1], widths[2]) { job.sealed_jointly() } else { job }
 }
 
 /// A summarizing task reads at most `fan_in` digests.
-fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], fan_in: u32) -> JobModel {
+fn sealed_separately(
+    costs: Costs,
+    bases: f64,
+    [mappers, reducers, graph_tasks]: [u32; 3],
+    fan_in: u32,
+) -> JobModel {
     let bytes = |per_base: f64| (per_base * bases) as u64;
     let stage = |name, tasks, edge, proof_method, forward: f64, run_ns: f64| StageModel {
         name,
@@ -477,6 +488,7 @@ fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], 
         proof_method,
         forward_bytes: bytes(forward),
         extra: None,
+        joint_witness_bytes: 0,
         run_cpu_s: run_ns * 1e-9 * bases,
         seal_cpu_s: 0.0,
     };

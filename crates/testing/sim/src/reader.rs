@@ -93,7 +93,9 @@ impl Fetch {
                 data.piece_bytes(of.task, pipeline.pieces(of.task) - 1) * u64::from(pieces)
             }
             (_, AttemptKind::Persist) => model.extra_bytes(of.task),
-            (_, kind) if !kind.runs_kernel() => data.kept_bytes(of),
+            (Some(stage), kind) if !kind.runs_kernel() => {
+                data.kept_bytes(of, TaskId::new(stage, self.first + input))
+            }
             (Some(stage), _) => {
                 data.piece_bytes(TaskId::new(stage, self.first + input), pipeline.reads(of.task).piece)
             }
@@ -150,7 +152,10 @@ impl Sim {
                 (None, first..first + assignment.sources.len() as u32)
             }
             _ if kind.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
-            _ => (Some(task.stage), task.index..task.index + 1),
+            _ => {
+                let (stage, read) = kind.outputs_read(pipeline, task);
+                (Some(stage), read)
+            }
         };
         let node = &mut self.nodes[who];
         let kept = kind.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();

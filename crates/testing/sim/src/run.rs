@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow, WireOverhead,
+    Behaviour, EtaErrors, NodeIndex, Sim, Spread, TimelineRow, WireOverhead,
     profile::{Liars, Profile, Start, tidewater_job},
     roofline::{Demand, Links, Roofline, SERVER_OVERHEAD},
 };
@@ -208,8 +208,9 @@ impl Profile {
         let for_lies: f64 = stages
             .map(|(of, counts)| of.run_cpu_s * f64::from(counts.recomputed) / f64::from(of.tasks))
             .sum();
-        let written = |of: &StageModel| of.forward_bytes + of.extra.as_ref().map_or(0, |(_, bytes)| *bytes);
-        let payload: u64 = self.job.stages.iter().map(written).sum();
+        // A joint seal's members read their input where it was made.
+        let sent = (0..).zip(&self.job.stages).filter(|&(at, _)| !job.pipeline.has_joint_seals(at));
+        let payload: u64 = sent.map(|(_, stage)| stage.written_bytes()).sum();
         RunReport {
             correct: grid.is_right(id),
             seconds: upload_seconds + seconds,
@@ -353,12 +354,13 @@ impl<'a> Running<'a> {
     /// Call it when the job has ended.
     fn roofline(&mut self) -> Roofline {
         let Profile { job, workers, notaries, notary, timing, .. } = self.profile;
-        let extras = job.stages.iter().filter_map(|stage| stage.extra.as_ref());
+        let extras = job.stages.iter().flat_map(|stage| stage.extras());
+        let solid = if job.pipeline().has_joint_seals(1) { 0 } else { job.stages[1].forward_bytes };
         let result = job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
         let demand = Demand {
             upload: self.capped_upload_bytes() + result as f64 * (self.profile.times_taken_in() - 1.0),
             shuffle: job.stages[0].forward_bytes as f64,
-            sealed: extras.map(|(_, bytes)| *bytes as f64).sum::<f64>() + job.stages[1].forward_bytes as f64,
+            sealed: (extras.map(|(_, bytes)| bytes).sum::<u64>() + solid) as f64,
             workers: (*workers).min(job.stages[0].tasks as usize),
         };
         let uplink = |worker| self.profile.machine(self.seed, worker).up_bytes_per_s();

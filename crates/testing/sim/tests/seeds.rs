@@ -37,6 +37,15 @@ fn every_promise_holds_when_departures_are_known_at_once() {
     common::for_each_seed(SEEDS / 3, |seed| run_with(seed, seed % 2 == 0, seed % 3 == 0, Sim::kill));
 }
 
+/// The same faults strike jobs whose tables share a seal with their shards. Some liars write what passes that seal.
+#[test]
+fn every_promise_holds_with_joint_seals() {
+    common::for_each_seed(SEEDS, |seed| {
+        let leave = if seed % 5 == 0 { Sim::kill } else { Sim::power_off };
+        run_sealed(Seals::Joint, seed, seed % 4 == 0, seed % 3 == 0, leave)
+    });
+}
+
 /// Users' pipelines, whose need of disk cannot be foreseen, and jobs that begin during their uploads, on disks that hold only
 /// some of them. One upload is never closed.
 #[test]
@@ -104,6 +113,28 @@ fn run(seed: u64) -> Sim {
 }
 
 fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool, leave: fn(&mut Sim, NodeIndex, bool)) -> Sim {
+    run_sealed(Seals::Separate, seed, uploads_take_time, has_nats, leave)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Seals {
+    Separate,
+    Joint,
+}
+
+fn run_sealed(
+    seals: Seals,
+    seed: u64,
+    uploads_take_time: bool,
+    has_nats: bool,
+    leave: fn(&mut Sim, NodeIndex, bool),
+) -> Sim {
+    let misbehaviour = |rng: &mut StdRng| match seals {
+        Seals::Joint if rng.random_ratio(1, 3) => {
+            *[Behaviour::HidesFalseTable, Behaviour::RespellsWitnesses, Behaviour::Pads].choose(rng).unwrap()
+        }
+        _ => misbehaviour(rng),
+    };
     let machine = |rng: &mut StdRng| {
         let kinds = &Reach::ALL[seed as usize % Reach::ALL.len()..];
         let reach = if has_nats { *kinds.choose(rng).unwrap() } else { Reach::Open };
@@ -116,10 +147,10 @@ fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool, leave: fn(&mut S
     let hostile = rng.random_range(0..7);
     (0..hostile).for_each(|_| _ = grid.add_worker(machine(rng), misbehaviour(rng)));
 
-    let mut jobs = vec![submit(&mut grid, rng, hostile)];
+    let mut jobs = vec![submit(&mut grid, rng, seals, hostile)];
     let (mut down, mut uploading) = (Vec::new(), Vec::new());
     if uploads_take_time {
-        uploading.extend((0..2).map(|_| (grid.open_upload(model(rng, hostile)), 0)));
+        uploading.extend((0..2).map(|_| (grid.open_upload(model(rng, seals, hostile)), 0)));
         jobs.extend(uploading.iter().map(|&(job, _)| job));
     }
     for _ in 0..rng.random_range(0..25) {
@@ -136,7 +167,7 @@ fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool, leave: fn(&mut S
             3 => down.pop().into_iter().for_each(|who| grid.restart(who)),
             4 => grid.cut_off(victim, Duration::from_millis(rng.random_range(0..8000))),
             5 if !notaries.contains(&worker) => grid.ask_to_leave(worker),
-            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, hostile)),
+            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, seals, hostile)),
             7 if rng.random_ratio(1, 4) => {
                 grid.workers().into_iter().for_each(|who| leave(&mut grid, who, true))
             }
@@ -203,9 +234,17 @@ fn go_on_uploading(grid: &mut Sim, job: JobId, saved: &mut u32) -> bool {
     goes_on
 }
 
-fn model(rng: &mut StdRng, hostile: u8) -> JobModel {
+fn model(rng: &mut StdRng, seals: Seals, hostile: u8) -> JobModel {
     let reducers = rng.random_range(1..14);
     let model = tidewater_job(4e7, rng.random_range(1..9), reducers, reducers * rng.random_range(1..6));
+    if seals == Seals::Joint {
+        let model = model.sealed_jointly();
+        return match rng.random_range(0..3) {
+            0 => model.with_audit_rate(0.0),
+            1 => model.with_audit_rate(0.5),
+            _ => model,
+        };
+    }
     match rng.random_range(0..5) {
         0 => model.with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
         1 => two_shuffles(model, rng).with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
@@ -215,8 +254,8 @@ fn model(rng: &mut StdRng, hostile: u8) -> JobModel {
     }
 }
 
-fn submit(grid: &mut Sim, rng: &mut StdRng, hostile: u8) -> JobId {
-    let job = grid.submit(model(rng, hostile));
+fn submit(grid: &mut Sim, rng: &mut StdRng, seals: Seals, hostile: u8) -> JobId {
+    let job = grid.submit(model(rng, seals, hostile));
     if rng.random_ratio(1, 20) {
         grid.corrupt_tally(job, TaskId::new(rng.random_range(1..3), 0));
     }

@@ -18,6 +18,7 @@ impl Job {
             && match self.pipeline.stage(id.stage).proof_method {
                 ProofMethod::NextSeal => false,
                 ProofMethod::Seal => task.seal == SealState::Holds && self.is_anchored(id),
+                ProofMethod::JointSeal => task.seal == SealState::Holds,
                 ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => {
                     self.is_confirmed(id) && self.inputs_proven(id)
                 }
@@ -91,7 +92,7 @@ impl Work<'_> {
 
     pub fn sealed(&mut self, id: TaskId, root: Root, tally_round: u8, holds: bool, at: UnixTime) -> Outcome {
         let task = self.job.task(id);
-        let is_current = task.root() == Some(root) && tally_round == self.job.tally_round;
+        let is_current = self.job.sealed_root(id) == Some(root) && tally_round == self.job.tally_round;
         if !is_current || task.seal != SealState::Unchecked || !self.job.is_anchored(id) {
             return Outcome::Stale;
         }
@@ -103,12 +104,14 @@ impl Work<'_> {
             let cause = format!("it accepts two different outputs of {}", self.job.describe(id));
             return self.fail_as_unsound(&cause, at);
         }
-        let stored = self.job.pipeline.stage(id.stage).writes_result();
-        self.update(id, |task| {
-            task.seal = SealState::Holds;
-            task.is_oversized = false;
-            task.stored |= stored;
-        });
+        for sealed in self.job.members(id).chain([id]) {
+            let stored = self.job.pipeline.stage(sealed.stage).writes_result();
+            self.update(sealed, |task| {
+                task.seal = SealState::Holds;
+                task.is_oversized = false;
+                task.stored |= stored;
+            });
+        }
         Outcome::Done
     }
 
@@ -116,10 +119,14 @@ impl Work<'_> {
     pub fn oversized(&mut self, id: TaskId, root: Root) -> Outcome {
         let task = self.job.task(id);
         let is_due = task.seal == SealState::Unchecked && self.job.is_anchored(id);
-        if task.root() != Some(root) || !is_due || task.adjudicated {
+        if self.job.sealed_root(id) != Some(root) || !is_due || self.job.seals_only_notaries_runs(id) {
             return Outcome::Stale;
         }
-        self.break_seal(id, true);
+        if task.adjudicated {
+            self.dispute_members(id);
+        } else {
+            self.break_seal(id, true);
+        }
         Outcome::Done
     }
 

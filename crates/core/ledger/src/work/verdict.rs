@@ -61,7 +61,8 @@ impl Work<'_> {
             self.install(id, replacement);
         }
         // A rejection of unproven inputs may be the producers' fault. A notary runs it again once they are proven.
-        let adjudicated = truth.body.root != Root::REJECTED;
+        // What a joint seal's member reads is never proven, so its rejection stands, and breaks that seal.
+        let adjudicated = truth.body.root != Root::REJECTED || self.job.pipeline.joint_sealer(id).is_some();
         self.update(id, |task| {
             task.clear_answers();
             (task.signers, task.adjudicated) = (honest, adjudicated);
@@ -107,6 +108,7 @@ impl Work<'_> {
             false => CaughtBy::Audit,
             true if task.spot_check == SpotCheck::Failed => CaughtBy::SpotCheck,
             true if task.seal == SealState::Broken || broke_next => CaughtBy::Seal,
+            true if task.disputed && pipeline.joint_sealer(id).is_some() => CaughtBy::Seal,
             true => CaughtBy::NotaryRun,
         }
     }
@@ -156,7 +158,9 @@ impl Work<'_> {
         if self.job.task(id).is_rejection() {
             let why = verdict.rejection.as_deref().unwrap_or("it rejected its input");
             self.fail(format!("{} fails on a notary too: {why}", self.job.describe(id)), verdict.at);
-        } else {
+        } else if let Some(member) = self.rejecting_member(id) {
+            self.fail(format!("{} fails on a notary too", self.job.describe(member)), verdict.at);
+        } else if !self.dispute_members(id) {
             self.handle_unexplained_seal_failure(id, verdict.at);
         }
     }

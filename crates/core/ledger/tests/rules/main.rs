@@ -5,6 +5,7 @@ mod audits;
 mod credit;
 mod early;
 mod intake;
+mod joint_seals;
 mod lineage;
 mod proofs;
 mod publication;

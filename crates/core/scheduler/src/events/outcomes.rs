@@ -190,6 +190,9 @@ pub(super) fn gave_up(
         }
     }
     let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, kind, error.kind);
+    if kind.is_joint_seal(&job.pipeline, task) {
+        state.wake_readers(job, task);
+    }
     let (now, failures_max, soft) = (state.now, state.notary_failures_max, state.task_mut(job.id, task));
     soft.retry_at = now + retry::delay(soft.retries);
     soft.retries = soft.retries.saturating_add(1);

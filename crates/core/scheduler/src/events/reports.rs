@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use assay_commitment::{NodeId, Root};
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Ledger};
 use assay_protocol::{
     Answer, AttemptId, AttemptKind, Finding, Missing, Passed, Progress, Report, TableLocation, ToRunner,
@@ -150,7 +151,15 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
     else {
         return;
     };
+    let joint = ledger.running_job(job).filter(|job| job.pipeline.has_joint_seals(task.stage));
     match &finding {
+        Finding::Sealed { root, holds: true, .. } if let Some(job) = joint => {
+            let is_held = !lacks_room && job.sealed_root(task) == Some(*root);
+            for member in job.pipeline.consumers(task).filter(|_| is_held) {
+                let output = job.task(member).output.as_ref().expect("its root was sealed");
+                note_held(state, job.id, member, runner, output.root, output.bytes);
+            }
+        }
         Finding::Ran { answer, .. } => add_holder(state, ledger, id, answer.commitment.body.root, None),
         Finding::Sealed { root, holds: true, .. } | Finding::Persisted { root } if !lacks_room => {
             add_holder(state, ledger, id, *root, None)
@@ -167,7 +176,11 @@ fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, byt
         let bytes = bytes.or(job.task(task).output.as_ref().map(|output| output.bytes))?;
         Some(state.stage(job.id, task.stage).pass.reducers.share_of(bytes, job.pipeline.pieces(task)))
     });
-    state.add_holder(job, task, runner, root, kept_bytes.unwrap_or(0));
+    note_held(state, job, task, runner, root, kept_bytes.unwrap_or(0));
+}
+
+fn note_held(state: &mut State, job: JobId, task: TaskId, runner: NodeId, root: Root, bytes: u64) {
+    state.add_holder(job, task, runner, root, bytes);
     let (now, soft) = (state.now, state.task_mut(job, task));
     soft.wants_copy = false;
     soft.slow_for = Duration::ZERO;

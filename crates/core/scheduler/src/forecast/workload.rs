@@ -5,6 +5,7 @@ use assay_ledger::Job;
 
 use crate::{
     params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
+    policy::seals,
     state::State,
 };
 
@@ -118,7 +119,7 @@ impl ResourceNeeds {
             }
         }
         let to_notaries = match plan.proof_method {
-            ProofMethod::Seal => written,
+            _ if seals::is_read(stage.job, stage.stage) => written,
             // A notary makes its own copy of such an output.
             ProofMethod::NotaryRun => 0.0,
             _ if plan.writes_result() => written - forwarded,

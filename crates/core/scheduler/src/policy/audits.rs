@@ -147,8 +147,10 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
 
 /// Whether a seal will prove the output without waiting for its audits.
 pub(crate) fn is_dispensable(job: &Job, id: TaskId) -> bool {
-    matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::NextSeal | ProofMethod::Seal)
-        && !job.pipeline.has_user_seals()
+    matches!(
+        job.pipeline.stage(id.stage).proof_method,
+        ProofMethod::NextSeal | ProofMethod::Seal | ProofMethod::JointSeal
+    ) && !job.pipeline.has_user_seals()
         && !is_outsized(job, id)
 }
 
@@ -165,7 +167,7 @@ pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
 /// Whether an output is kept from its readers, because it is outsized and has yet to be audited. A notary that runs one of them
 /// would take it in like any other input. A mapper's output is kept back by its spot check, which waits for the same audits.
 pub(crate) fn is_held_back(job: &Job, id: TaskId) -> bool {
-    job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal
+    matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::Seal | ProofMethod::JointSeal)
         && must_come_first(job, id)
         && !job.task(id).adjudicated
         && !job.is_sealed(id)
@@ -181,6 +183,6 @@ pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
     let limit = OUTSIZED_BYTES_MIN
         .max((job.input.bytes / u64::from(job.expected_tasks(id.stage))).saturating_mul(OUTSIZED_SHARES));
-    matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal)
+    matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal | ProofMethod::JointSeal)
         && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
 }

@@ -63,7 +63,8 @@ pub(crate) fn reading(
     } else {
         let pieces = job.pipeline.pieces(task);
         let read = if kind == AttemptKind::SpotCheck { spot_check_pieces(pieces) } else { pieces };
-        (task, task.index..task.index + 1, f64::from(read) / f64::from(pieces))
+        let (stage, outputs) = kind.outputs_read(&job.pipeline, task);
+        (TaskId::new(stage, outputs.start), outputs, f64::from(read) / f64::from(pieces))
     };
     let credibility = match state.task(job.id, task).late_attempts {
         _ if runner.is_notary() => Credibility::Trusted,

@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use assay_dataflow::{Edge, ProofMethod, TaskId};
+use assay_dataflow::{Edge, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::inflow;
+use super::{inflow, seals};
 use crate::{
     params::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
@@ -196,13 +196,13 @@ fn sealing_left_s(state: &State, job: &Job) -> f64 {
     if !inflow::is_link_scarce(state) {
         return 0.0;
     }
-    let sealed = (0..).zip(&job.pipeline.stages).filter(|(_, stage)| stage.proof_method == ProofMethod::Seal);
+    let sealed = (0..job.stages.len() as u8).filter(|&stage| seals::is_read(job, stage));
     let unread_bytes = |at: u8| {
         let counts = job.counts(at);
         f64::from(counts.current.saturating_sub(counts.proven + counts.broken))
             * output_bytes(state, job, at) as f64
     };
-    sealed.map(|(at, _)| unread_bytes(at)).sum::<f64>() / state.throughput.fleet().notary_rate.max(1.0)
+    sealed.map(unread_bytes).sum::<f64>() / state.throughput.fleet().notary_rate.max(1.0)
 }
 
 /// Whether those who lack a mapper's output lack so many others too that this says nothing of its holders.

@@ -10,7 +10,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::estimate;
+use super::seals;
 use crate::{
     params::{FRESH_ATTEMPT_MIN, INFLOW_OVER_LINK},
     state::{RunnerState, State, is_ordered_read},
@@ -22,7 +22,7 @@ pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind,
     if !is_ordered_read(kind) || !is_link_scarce(state) {
         return 0;
     }
-    let bytes = estimate::credible_bytes(state, job, task) as f64;
+    let bytes = seals::bytes_read(state, job, task, kind) as f64;
     let least_s = bytes / state.throughput.fleet().fast_rate;
     (bytes / least_s.max(age.max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64
 }

@@ -4,9 +4,9 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{audits, passes, shuffle};
+use super::{audits, passes, seals, shuffle};
 use crate::{
-    params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
+    params::WORKER_FAILURES_MAX,
     state::{AttemptState, RunsOn, SlotPool, State},
 };
 
@@ -33,29 +33,31 @@ pub(crate) enum Readiness {
 
 impl TaskNeeds {
     pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
-        let read = need_to_read(job, id);
+        let is_read = need_to_read(job, id).is_some();
+        let read = match job.pipeline.stage(id.stage).proof_method {
+            ProofMethod::Seal | ProofMethod::JointSeal => seals::is_due(job, id).then_some(AttemptKind::Seal),
+            _ => need_to_read(job, id),
+        };
         let (task, soft) = (job.task(id), state.task(job.id, id));
         let is_for_notary = || {
             soft.failures >= WORKER_FAILURES_MAX
                 || soft.runs_on == RunsOn::NotaryForWantOfRoom
                 || shuffle::is_among_the_last(state, job, id)
                 || shuffle::is_too_large_for_a_home(state, job, id)
+                || seals::follows_a_notarys_run(state, job, id)
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
-        // A false output may be the very reason why notaries fail to read it. So a notary runs the task itself, long
-        // before such failures would fail the job.
-        let is_unreadable =
-            read.is_some() && !task.adjudicated && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
+        let is_unreadable = read.is_some() && seals::keeps_failing(state, job, id)
+            || seals::is_unreadable_member(state, job, id);
         let read = read.filter(|_| !is_unreadable);
-        let run = if needs_adjudication(job, id) || is_unreadable {
+        let run = if needs_adjudication(job, id) || is_unreadable && !task.adjudicated {
             Some(AttemptKind::Adjudicate)
         } else if task.status != OutputStatus::Current {
             Some(by_worker(AttemptKind::Produce))
         } else {
             let lacks_holder =
                 task.is_readable() && task.seal != SealState::Broken && (!soft.is_held || soft.wants_copy);
-            (lacks_holder && (read.is_some() || is_wanted(state, job, id)))
-                .then(|| by_worker(AttemptKind::Restore))
+            (lacks_holder && (is_read || is_wanted(state, job, id))).then(|| by_worker(AttemptKind::Restore))
         };
         let is_last = job.pipeline.consumer_stage(id.stage).is_none() && id.index == 0;
         let is_settled = || job.stages.iter().all(|stage| stage.auditing == 0 && stage.disputed == 0);
@@ -82,6 +84,7 @@ impl TaskNeeds {
                 AttemptKind::Restore => is_same_output && self.run.is_some(),
                 AttemptKind::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
                 AttemptKind::Adjudicate => self.run == Some(AttemptKind::Adjudicate),
+                AttemptKind::Seal => self.read.is_some() && attempt.root == job.sealed_root(attempt.task),
                 kind => is_same_output && self.kinds().any(|needed| needed == kind),
             }
     }
@@ -90,7 +93,8 @@ impl TaskNeeds {
 /// Whether to start an attempt of a kind that the task needs.
 pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Readiness {
     let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.kind == kind && !attempt.is_late);
-    let saves = matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && job.pipeline.must_store(id.stage);
+    let saves = matches!(kind, AttemptKind::Seal | AttemptKind::Persist)
+        && job.pipeline.must_store(seals::first_read(job, id, kind).stage);
     if is_met || saves && job.waits_for_room() || !is_ready(state, job, id, kind) {
         return Readiness::No;
     }
@@ -99,7 +103,8 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     let must_wait = state.now < state.task(job.id, id).retry_at
         || kind == AttemptKind::Restore && state.now < state.task(job.id, id).absence.awaited_until
         || is_costly && state.is_expecting_runners()
-        || awaits_diagnosis(state, job, id, kind)
+        || seals::awaits_diagnosis(state, job, id, kind)
+        || seals::awaits_copy_of_input(state, job, id, kind)
         || awaits_repairs(job, id, kind)
         || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && audits::must_come_first(job, id);
     if must_wait { Readiness::Later } else { Readiness::Now }
@@ -131,7 +136,9 @@ pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) 
 pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     match job.pipeline.shuffled_from(id.stage) {
         _ if kind == AttemptKind::Publish => true,
-        _ if !kind.runs_kernel() => state.task(job.id, id).is_held,
+        _ if !kind.runs_kernel() => {
+            seals::outputs_read(job, id, kind).all(|it| state.task(job.id, it).is_held)
+        }
         Some(mappers) => state.stage(job.id, mappers).summary.all_available && passes::is_due(state, job, id),
         None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
     }
@@ -166,31 +173,13 @@ pub(crate) fn is_wanted(state: &State, job: &Job, id: TaskId) -> bool {
 
 /// Whether the output may still be read, and all its holders are about to leave.
 pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
-    let awaits_seal = job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal && !job.is_sealed(id);
+    let awaits_seal = seals::is_read(job, id.stage) && !job.is_sealed(id);
     state.task(job.id, id).is_held
         && state.holders(job, id).all(|holder| holder.leaving)
         && (awaits_seal
             || awaits_storing(job, id)
             || need_to_read(job, id).is_some()
             || is_wanted(state, job, id))
-}
-
-/// Whether an attempt should wait because the stage's seals are breaking. One lying mapper may be the cause of all, so
-/// notaries run only a few of the broken tasks at a time to find it, and stop sealing while most seals break.
-///
-/// But there may be hundreds of liars, and each search takes minutes. So each conviction on either side of the shuffle counts
-/// as a sign of another liar. The searches then double in size, and take a logarithmic number of rounds.
-fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    let Some(mappers) = job.pipeline.shuffled_from(id.stage) else { return false };
-    let counts = job.counts(id.stage);
-    let liars = counts.convictions + job.counts(mappers).convictions;
-    match kind {
-        AttemptKind::Seal => counts.broken > counts.proven.max(BROKEN_SEALS_TOLERATED * (1 + liars)),
-        AttemptKind::Adjudicate if job.task(id).seal == SealState::Broken => {
-            state.stage(job.id, id.stage).adjudicating >= BROKEN_SEALS_TOLERATED + liars
-        }
-        _ => false,
-    }
 }
 
 /// Whether a task with several inputs should wait until earlier stages are repaired. One lie may have spoiled many of
@@ -212,6 +201,7 @@ pub(crate) fn needs_adjudication(job: &Job, id: TaskId) -> bool {
         || match job.pipeline.stage(id.stage).proof_method {
             _ if task.status != OutputStatus::Current => false,
             ProofMethod::Seal => task.seal == SealState::Broken && job.is_anchored(id),
+            ProofMethod::JointSeal => false,
             ProofMethod::NotaryRun => !task.adjudicated && job.inputs_proven(id),
             ProofMethod::NextSeal | ProofMethod::FullAudit(_) => task.is_rejection() && job.inputs_proven(id),
         }
@@ -223,9 +213,7 @@ pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<AttemptKind> {
     match stage.proof_method {
         _ if !task.is_readable() => None,
         ProofMethod::NextSeal => job.awaits_spot_check(id).then_some(AttemptKind::SpotCheck),
-        ProofMethod::Seal => {
-            (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(AttemptKind::Seal)
-        }
+        ProofMethod::Seal | ProofMethod::JointSeal => seals::will_read(job, id).then_some(AttemptKind::Seal),
         // Until it is confirmed, an output may be a lie of any size, which must not take up the store.
         _ => (awaits_storing(job, id) && job.is_confirmed(id)).then_some(AttemptKind::Persist),
     }

@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, passes, reach, shares, shuffle, tiny};
+use super::{estimate, eviction, inflow, passes, reach, seals, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -192,7 +192,14 @@ impl<'a> PlacementSearch<'a> {
         };
         let overcommit_at = |holder: &RunnerState| {
             let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate();
-            if send_s > estimate::compute_s(state, job, task.stage) { OVERCOMMIT_FOR_LOCALITY } else { 1 }
+            // One liar breaks a joint seal, so its members are not spread among many workers.
+            if job.pipeline.joint_sealer(task).is_some() {
+                u32::MAX
+            } else if send_s > estimate::compute_s(state, job, task.stage) {
+                OVERCOMMIT_FOR_LOCALITY
+            } else {
+                1
+            }
         };
         let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
         (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
@@ -219,7 +226,7 @@ impl<'a> PlacementSearch<'a> {
     fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a RunnerState> + use<'a> {
         let mut producers = self.job.pipeline.producers(task);
         let source = match self.kind {
-            AttemptKind::Seal | AttemptKind::Persist => Some(task),
+            AttemptKind::Seal | AttemptKind::Persist => Some(seals::first_read(self.job, task, self.kind)),
             kind if !kind.runs_kernel() || self.job.pipeline.shuffled_from(task.stage).is_some() => None,
             _ => producers.next().filter(|_| producers.next().is_none()),
         };

@@ -99,7 +99,10 @@ pub(crate) fn fits_no_notary(state: &State, job: &Job, task: TaskId) -> bool {
 
 /// Whether the task reads an output that has yet to be proven, and so may be a lie that will be replaced.
 pub(crate) fn reads_unproven_input(job: &Job, task: TaskId) -> bool {
-    !job.inputs_proven(task) && !job.pipeline.is_sealed_against_input(task.stage)
+    match job.pipeline.joint_sealer(task) {
+        Some(sealer) => !job.task(sealer).adjudicated,
+        None => !job.inputs_proven(task) && !job.pipeline.is_sealed_against_input(task.stage),
+    }
 }
 
 /// Whether the notaries are gone, or have lately said that they cannot work. A late worker is then not at fault.

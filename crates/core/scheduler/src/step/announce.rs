@@ -12,7 +12,7 @@ use assay_protocol::{AttemptKind, Source, ToRunner};
 
 use crate::{
     params::UPDATE_GAP_PER_READER,
-    policy::{audits, sources},
+    policy::{audits, seals, sources},
     state::State,
 };
 
@@ -20,7 +20,11 @@ use crate::{
 pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) -> Arc<Vec<Source>> {
     let producers = match job.pipeline.producer_stage(id.stage) {
         _ if kind == AttemptKind::Publish => return Arc::default(),
-        _ if !kind.runs_kernel() => return Arc::new(sources::output(state, job, id).into_iter().collect()),
+        _ if !kind.runs_kernel() => {
+            return Arc::new(
+                seals::outputs_read(job, id, kind).filter_map(|it| sources::output(state, job, it)).collect(),
+            );
+        }
         None => return Arc::new(sources::parts(state, job, id)),
         Some(producers) => producers,
     };
@@ -59,7 +63,8 @@ fn changed_in_stage(state: &mut State, job: &Job, stage: u8) {
     for id in changed {
         let is_for_consumers = reducers.is_none() && !audits::is_held_back(job, id);
         let mut to = if is_for_consumers { runners_of_consumers(state, job, id) } else { BTreeSet::new() };
-        to.extend(state.attempts_at(job.id, id).filter(|it| !it.kind.runs_kernel()).map(|it| it.runner));
+        let attempts = seals::reading_tasks(job, id).flat_map(|task| state.attempts_at(job.id, task));
+        to.extend(attempts.filter(|it| !it.kind.runs_kernel()).map(|it| it.runner));
         update(state, job, &[id], to);
     }
 }
@@ -94,8 +99,11 @@ pub(super) fn to_returned_attempts(state: &mut State, ledger: &Ledger) {
         {
             state.send(vec![runner], ToRunner::InputClosed { job: job.id, pipeline: job.pipeline.clone() });
         }
-        let stage =
-            if kind.runs_kernel() { job.pipeline.producer_stage(task.stage) } else { Some(task.stage) };
+        let stage = if kind.runs_kernel() {
+            job.pipeline.producer_stage(task.stage)
+        } else {
+            Some(seals::first_read(job, task, kind).stage)
+        };
         let Some(stage) = stage else { continue };
         let sources = sources_for(state, job, task, kind);
         match updates.last_mut() {

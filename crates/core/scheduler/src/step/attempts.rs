@@ -15,7 +15,7 @@ use crate::{
         claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
-        shares, sources,
+        seals, shares, sources,
     },
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
 };
@@ -126,8 +126,11 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
-        is_adjudicated: logged.adjudicated,
-        granted_bytes: job.granted_bytes(task),
+        is_adjudicated: kind == AttemptKind::Seal && job.seals_only_notaries_runs(task),
+        granted_bytes: seals::outputs_read(job, task, kind)
+            .map(|it| job.granted_bytes(it))
+            .min()
+            .unwrap_or(0),
         attachment_holders: sources::attachments(state, job, task, to),
         plan: job.plan_id(),
     };
@@ -157,7 +160,7 @@ pub(crate) fn begin(
         pool: SlotPool::of(job, task, kind),
         runner,
         account: on.account,
-        root: job.task(task).root(),
+        root: if kind == AttemptKind::Seal { job.sealed_root(task) } else { job.task(task).root() },
         recomputed: job.progress.recomputed,
         producers_recomputed: claims::producers_recomputed(job, task),
         started: state.now,

@@ -14,10 +14,9 @@ use crate::{
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
         audits::{self, AuditStep},
-        estimate,
         needs::{self, Readiness, TaskNeeds},
         redo::idle_lines,
-        shuffle, tiny,
+        seals, shuffle, tiny,
     },
     state::{SlotPool, StageSummary, State, is_ordered_read},
 };
@@ -47,6 +46,7 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
 fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
     refresh_availability(state, job, id);
     backstop::observe(state, job, id);
+    state.dirty.extend(job.pipeline.joint_sealer(id).map(|sealer| (job.id, sealer)));
     let (needs, mut is_rescued) = (TaskNeeds::of(state, job, id), false);
     for attempt in state.task(job.id, id).attempts.clone() {
         if backstop::is_rescuer(state, &state.attempts[&attempt]) {
@@ -78,9 +78,10 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
     if !is_ordered_read(kind) || state.task(job.id, id).read_tag.is_some() {
         return;
     }
-    let first = state.holders(job, id).next().map(|holder| (holder.id(), holder.uplink.rate()));
+    let output = seals::first_read(job, id, kind);
+    let first = state.holders(job, output).next().map(|holder| (holder.id(), holder.uplink.rate()));
     let Some((holder, rate)) = first else { return };
-    let transfer_s = estimate::credible_bytes(state, job, id) as f64 / rate.max(TYPICAL_UPLINK_MIN);
+    let transfer_s = seals::bytes_read(state, job, id, kind) as f64 / rate.max(TYPICAL_UPLINK_MIN);
     let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
     let is_batched = tiny::is_read_in_a_batch(state, job, id);
     let order = &mut state.stage_mut(job.id, id.stage).read_order;

@@ -15,7 +15,7 @@ use crate::{
         placement::{self, Placement, Share},
         reach,
         redo::{attempts as lateness, idle_lines, outputs},
-        retry,
+        retry, seals,
     },
     state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
 };
@@ -88,6 +88,7 @@ fn copy_silent_outputs(state: &mut State, ledger: &Ledger, runner: NodeId) {
 
 /// Asks for another copy of each awaited output whose holders have been too slow for too long.
 fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
+    let mut last_judged = None;
     for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
         let id = TaskId::new(stage, index);
         if state
@@ -99,16 +100,40 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
             state.task_mut(job.id, id).unasked_at = state.now;
         }
         let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
+        // The first member that a joint seal lacks stands for all that would be redone with it.
+        let redone = seals::redone_for_a_copy(state, job, id);
+        let is_lacked = is_candidate && state.stage(job.id, stage).demand.of(index).readers > 0;
+        if redone != id && (!is_lacked || last_judged.replace(redone) == Some(redone)) {
+            continue;
+        }
         let is_slow = is_candidate && outputs::are_holders_slow(state, job, id);
         let (step, window) = (state.now - state.last_tick, state.rate_window());
-        let slow_for = &mut state.task_mut(job.id, id).slow_for;
+        let slow_for = &mut state.task_mut(job.id, redone).slow_for;
         // The first sign of slowness comes at the end of a whole window of it.
         *slow_for = if is_slow { window.max(*slow_for + step) } else { slow_for.saturating_sub(step) };
         let waited = *slow_for;
-        if is_slow && outputs::has_waited_enough(state, job, stage, waited) {
+        if is_slow && outputs::has_waited_enough(state, job, redone.stage, waited) {
+            if redone != id {
+                copy_with_sealer(state, job, redone, id);
+            }
             ask_for_copy(state, job, id, waited);
         }
     }
+}
+
+/// Marks a sealer to be run again elsewhere, with all its members that have only the holders of this `slow` one.
+fn copy_with_sealer(state: &mut State, job: &Job, sealer: TaskId, slow: TaskId) {
+    let holders: Vec<_> = state.holders(job, slow).map(RunnerState::id).collect();
+    for id in job.pipeline.consumers(sealer).chain([sealer]) {
+        if state.holders(job, id).all(|it| holders.contains(&it.id())) {
+            holders.iter().for_each(|&holder| state.avoid(job.id, id, holder));
+            state.task_mut(job.id, id).wants_copy = true;
+            state.dirty.insert((job.id, id));
+        }
+    }
+    let (holder, accounts) =
+        (state.holders(job, slow).find_map(|it| it.account), state.fleet.eligible_accounts().len());
+    state.stage_mut(job.id, sealer.stage).count_speculation(holder, accounts);
 }
 
 /// Marks an output to be made again elsewhere, and puts its holders on probation.
@@ -131,7 +156,9 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     };
     let runs = job.pipeline.consumers(id).flat_map(|reader| state.attempts_at(job.id, reader));
     let runs = runs.filter(|it| reach::is_run_cut_off(state, job, it) && !backstop::is_rescuer(state, it));
-    let starved = state.attempts_at(job.id, id).filter(is_starved).chain(runs);
+    let reads = seals::reading_tasks(job, id).flat_map(|task| state.attempts_at(job.id, task));
+    let reads = reads.filter(|it| it.reading.as_ref().is_some_and(|reading| reading.stage == id.stage));
+    let starved = reads.filter(is_starved).chain(runs);
     for (attempt, task, notary) in starved.map(|it| (it.id, it.task, it.runner)).collect::<Vec<_>>() {
         state.avoid(job.id, task, notary);
         state.end_attempt(attempt);

@@ -190,7 +190,7 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
 fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {
     let proof = match stage.proof_method {
         ProofMethod::NextSeal => "done, and will be verified along with the next stage",
-        ProofMethod::Seal => "done, and not yet verified by a notary",
+        ProofMethod::Seal | ProofMethod::JointSeal => "done, and not yet verified by a notary",
         ProofMethod::NotaryRun => "done, and not yet confirmed by a notary's own run",
         ProofMethod::FullAudit(_) => "done, and not yet confirmed by all the audits",
     };

@@ -92,7 +92,7 @@ async fn column(State(role): State<Arc<NotaryRole>>, mut request: Admitted) -> R
 async fn table(State(role): State<Arc<NotaryRole>>, mut request: Admitted) -> Result<Bytes, Refusal> {
     let root = request.reader.read(&mut request.body, size_of::<Root>()).await?;
     let capability = request.reader.capability();
-    if capability.grant != Grant::Output {
+    if !matches!(capability.grant, Grant::Output | Grant::JointOutputs { .. }) {
         return Err(forbidden("the capability is not for a whole output"));
     }
     let table = role.service.table(capability.job, root).await?;

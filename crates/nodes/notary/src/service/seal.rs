@@ -9,10 +9,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use assay_commitment::{Piece, PieceTable};
-use assay_dataflow::{Extra, ProofMethod};
+use assay_commitment::{Piece, PieceTable, Root};
+use assay_dataflow::{Extra, ProofMethod, TaskId};
 use assay_program::{Fault, Tally};
-use assay_protocol::{Assignment, Finding, in_whole_blocks};
+use assay_protocol::{Assignment, Finding, in_whole_blocks, manifest};
 use assay_runner::{Attempt, FetchedOutput};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,6 +27,8 @@ enum Basis {
     Tally(Tally),
     /// Its task's proven inputs.
     Inputs(Vec<Piece>),
+    /// What the input implies for its task, whose consumers have written it.
+    JointTally(Tally),
 }
 
 impl Notary {
@@ -39,6 +41,11 @@ impl Notary {
         }
         let program = attempt.program().await?;
         let seal = seal_of(&*program)?;
+        if job.pipeline.has_joint_seals(task.stage) {
+            let expected = self.expected(&job, &keys, task).await?;
+            let bytes_max = if is_adjudicated { u64::MAX } else { seal.output_bytes_max(task, expected) };
+            return self.seal_jointly(attempt, &keys, expected, bytes_max).await;
+        }
         let (basis, bytes_max) = if seal.reads_inputs(task.stage) {
             (Basis::Inputs(self.proven_inputs(&job, task).await?), u64::MAX)
         } else {
@@ -62,11 +69,44 @@ impl Notary {
         match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
                 let saving = self.save_implied(&job, &keys, task, &implied);
-                tokio::try_join!(saving, self.save_output(attempt, &pieces, false))?;
+                tokio::try_join!(saving, self.save_output(attempt, task, &pieces, false))?;
             }
-            sealed => self.save_output(attempt, &pieces, sealed.is_some()).await?,
+            sealed => self.save_output(attempt, task, &pieces, sealed.is_some()).await?,
         }
-        attempt.store_output_if_room(pieces).await?;
+        attempt.store_output_if_room(task, pieces).await?;
+        self.metrics.seals_held.inc();
+        Ok(Finding::Sealed { root, tally_round, holds: true })
+    }
+
+    /// Checks the outputs of the task's consumers together. None of them is saved unless all pass.
+    async fn seal_jointly(
+        &self,
+        attempt: &mut Attempt,
+        keys: &TallyKeys,
+        expected: Tally,
+        bytes_max: u64,
+    ) -> Result<Finding, Error> {
+        let outputs = attempt.joint_outputs(bytes_max).await?;
+        let attempt = &*attempt;
+        let Assignment { job, task, tally_round, ref pipeline, .. } = *attempt.assignment();
+        let root = Root(manifest(outputs.iter().map(|output| output.root)));
+        let bytes = outputs.iter().map(|output| output.table.bytes()).fold(0, u64::saturating_add);
+        if bytes > bytes_max {
+            tracing::warn!(%job, ?task, %root, bytes, bytes_max, "outputs are too long");
+            return Ok(Finding::Oversized { root });
+        }
+        let pieces = outputs.iter().flat_map(|output| output.pieces.clone()).collect();
+        if examine(attempt, keys, Basis::JointTally(expected), pieces).await?.is_none() {
+            tracing::warn!(%job, ?task, %root, "a seal is broken");
+            self.metrics.seals_broken.inc();
+            return Ok(Finding::Sealed { root, tally_round, holds: false });
+        }
+        let members: Vec<_> = pipeline.consumers(task).zip(outputs.into_iter().map(|it| it.pieces)).collect();
+        let save = |at: usize| self.save_output(attempt, members[at].0, &members[at].1, false);
+        stream::iter(0..members.len()).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>().await?;
+        for (member, pieces) in members {
+            attempt.store_output_if_room(member, pieces).await?;
+        }
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
     }
@@ -74,8 +114,8 @@ impl Notary {
     pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
-        self.save_output(attempt, &pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
-        attempt.store_output_if_room(pieces).await?;
+        self.save_output(attempt, task, &pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
+        attempt.store_output_if_room(task, pieces).await?;
         Ok(Finding::Persisted { root })
     }
 
@@ -83,16 +123,17 @@ impl Notary {
     async fn save_output(
         &self,
         attempt: &Attempt,
+        task: TaskId,
         pieces: &[Piece],
         is_read_by_seal: bool,
     ) -> Result<(), Error> {
-        let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
+        let Assignment { job, ref pipeline, .. } = *attempt.assignment();
         let files = pipeline.extras(task).filter(|(_, extra)| **extra != Extra::Witness).map(|(at, _)| at);
         let consumers = if is_read_by_seal { pipeline.consumers(task).len() as u32 } else { 0 };
         let places: Vec<u32> = files.chain(0..consumers).collect();
         let saved = places.iter().filter_map(|&at| pieces.get(at as usize));
         let room = saved.map(|piece| in_whole_blocks(piece.name().bytes, 1)).sum();
-        self.claim_room(attempt.assignment(), room).await?;
+        self.claim_room(attempt.assignment(), task, room).await?;
         let save = |at: u32| async move {
             let file = pieces.get(at as usize).ok_or(Error::Invalid("the output lacks a piece".into()))?;
             self.store.save(job, Kind::Result, file).await?;
@@ -111,7 +152,8 @@ async fn examine(
     pieces: Vec<Piece>,
 ) -> Result<Option<Vec<Tally>>, Error> {
     let Assignment { task, ref pipeline, .. } = *attempt.assignment();
-    if pieces.len() != pipeline.pieces(task) as usize {
+    let (stage, read) = pipeline.sealed_tasks(task);
+    if pieces.len() != read.map(|index| pipeline.pieces(TaskId::new(stage, index)) as usize).sum::<usize>() {
         return Ok(None);
     }
     let key = keys.tally_key();
@@ -119,6 +161,9 @@ async fn examine(
         let seal = seal_of(program)?;
         let examine = || match &basis {
             Basis::Inputs(inputs) => seal.check(&key, task, inputs, &pieces).map(Some),
+            Basis::JointTally(expected) => {
+                Ok((seal.tally_jointly(&key, task, &pieces, workspace)? == *expected).then(Vec::new))
+            }
             Basis::Tally(expected) => {
                 let tallied = seal.tally_output(&key, task, &pieces, workspace)?;
                 Ok((tallied.tally == *expected).then_some(tallied.implied))

@@ -30,6 +30,8 @@ pub enum Reporting {
     BySlot,
     /// The slots together are the one source, of this many bytes.
     Together { bytes: u64 },
+    /// Each source has this many slots in a row.
+    InRows { slots: u32 },
 }
 
 /// One fetch. It opens and closes requests as its plan says, and tells the plan what happens to them.
@@ -67,6 +69,11 @@ struct OpenPull {
     /// The slot whose piece is partly here.
     arriving: Option<u32>,
     pull: AbortHandle,
+}
+
+/// The slots that have the same source as `slot`.
+fn row(slot: u32, slots: u32) -> std::ops::Range<u32> {
+    slot / slots * slots..(slot / slots + 1) * slots
 }
 
 enum RequestEvent {
@@ -362,6 +369,13 @@ impl<'a> FetchDriver<'a> {
             (Reporting::Silent, _) => return,
             (Reporting::BySlot, None) => (slot, 1, 1),
             (Reporting::BySlot, Some(want)) => (slot, self.plan.missing_bytes(slot), want.name.bytes),
+            (Reporting::InRows { slots }, _) => {
+                let sum = |bytes: &dyn Fn(u32, WantedPiece) -> u64| {
+                    let of_slot = |at: u32| self.wants[at as usize].map_or(1, |want| bytes(at, want));
+                    row(slot, slots).map(of_slot).fold(0, u64::saturating_add)
+                };
+                (slot / slots, sum(&|at, _| self.plan.missing_bytes(at)), sum(&|_, want| want.name.bytes))
+            }
             (Reporting::Together { bytes }, _) => {
                 let partial: u64 = self.plan.partial().map(|(_, missing, bytes)| bytes - missing).sum();
                 (0, bytes.saturating_sub(self.arrived_bytes + partial), bytes)
@@ -370,6 +384,7 @@ impl<'a> FetchDriver<'a> {
         // Sizes are a producer's claim, so a fetch lacks something for as long as any piece is not here.
         let is_here = match self.reporting {
             Reporting::Together { .. } => self.plan.is_complete(),
+            Reporting::InRows { slots } => row(slot, slots).all(|at| self.plan.is_here(at)),
             _ => self.plan.is_here(slot),
         };
         let missing_bytes = if is_here { 0 } else { missing_bytes.max(1) };

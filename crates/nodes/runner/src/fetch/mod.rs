@@ -20,6 +20,7 @@
 //! leader need not wait for the lease: it has the output made again once the silence has lasted as long as that takes.
 
 mod driver;
+mod joint;
 mod names;
 mod sources;
 

@@ -47,6 +47,8 @@ pub struct FrameReader<R> {
     payload: Vec<u8>,
     payload_bytes_max: u64,
     has_end_mark: bool,
+    /// How many frames to pass over before the next that is read, and before each later one.
+    skips: [u8; 2],
 }
 
 impl<R: BufRead> FrameReader<R> {
@@ -57,6 +59,7 @@ impl<R: BufRead> FrameReader<R> {
             payload: Vec::new(),
             payload_bytes_max: PAYLOAD_BYTES_MAX,
             has_end_mark: false,
+            skips: [0; 2],
         }
     }
 
@@ -65,8 +68,22 @@ impl<R: BufRead> FrameReader<R> {
         Self { payload_bytes_max, ..self }
     }
 
+    /// For two lists whose frames take turns. Reads the first of them, or the second.
+    pub fn alternating(self, list: u8) -> Self {
+        Self { skips: [list, 1], ..self }
+    }
+
     /// Reads a frame and returns its bucket. Not to be called again after an end mark.
     pub fn advance(&mut self) -> Result<Option<u32>, Fault> {
+        let [skipped, later] = self.skips;
+        self.skips[0] = later;
+        if skipped > 0 && self.read_frame()?.is_none() {
+            return Ok(None);
+        }
+        self.read_frame()
+    }
+
+    fn read_frame(&mut self) -> Result<Option<u32>, Fault> {
         if at_end(&mut self.source)? {
             return Ok(None);
         }

@@ -2,7 +2,7 @@
 
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Pipeline, TaskId};
-use assay_program::Fault;
+use assay_program::{Fault, Workspace};
 
 use super::reads::Random;
 use crate::{
@@ -15,15 +15,16 @@ use crate::{
         spectrum::Spectrum,
         super_kmers::{self, SuperKmerWriter},
     },
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     kmer::{Kmer, SuperKmer},
     plan::{COUNT, GRAPH, SHUFFLE},
     result::local_workspace,
     stage::{
-        graph::{DIGEST_PIECE, SHARD_PIECE, ShardWriter},
+        graph::{DIGEST_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
         shuffle::TableWriter,
-        slicer::slice_order,
+        slicer::{Slicer, slice_order},
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
+        witness::WitnessWriter,
     },
 };
 
@@ -43,6 +44,9 @@ pub enum Lie {
     /// A mapper's true k-mers, each as a super-k-mer of its own. In later stages, the truth and a million invented
     /// k-mers.
     Pad,
+    /// Where one seal checks a table's shards: a solid k-mer is also given as a weak one, so that the tally holds. Elsewhere,
+    /// `ChangeOne`.
+    SplitCount,
 }
 
 /// About 7 MB of a table.
@@ -88,7 +92,7 @@ struct Forger<'a> {
 impl Forger<'_> {
     fn pieces(&mut self, honest: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
         let lies = match self.lie {
-            Lie::ChangeOne | Lie::MoveOne => 1,
+            Lie::ChangeOne | Lie::MoveOne | Lie::SplitCount => 1,
             Lie::InPieces(pieces) => pieces as usize,
             Lie::InEveryPiece | Lie::Respell | Lie::Pad => honest.len(),
         };
@@ -159,6 +163,14 @@ impl Forger<'_> {
         let Some(gainer) = self.pick(kmers, is_whole_and_solid) else {
             return kmers.insert(0, (buckets.start, invented(), min_count));
         };
+        let can_split = |it: &(u32, Kmer, u64)| is_whole_and_solid(it) && it.2 > min_count && min_count > 1;
+        if self.lie == Lie::SplitCount
+            && self.job.witnesses() == Witnesses::OfGraphTasks
+            && let Some(at) = self.pick(kmers, can_split)
+        {
+            kmers[at].2 -= 1;
+            return kmers.push((kmers[at].0, kmers[at].1, 1));
+        }
         let gained = kmers[gainer];
         let can_spare =
             |other: &(u32, Kmer, u64)| *other != gained && is_whole_and_solid(other) && other.2 > min_count;
@@ -206,7 +218,7 @@ impl Forger<'_> {
 pub(crate) struct DecodedOutput {
     /// Bucket, k-mer and count.
     pub kmers: Vec<(u32, Kmer, u64)>,
-    /// The spectrum that a graph task passes on. A table's follows from its k-mers.
+    /// The spectrum that a graph task passes on. It follows from the k-mers if the weak ones are among them.
     pub spectrum: Spectrum,
 }
 
@@ -216,7 +228,12 @@ impl DecodedOutput {
         let mut keep = |block: &DecodedBlock| {
             contents.kmers.extend(block.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
         };
-        if task.stage == SHUFFLE {
+        if job.witnesses() == Witnesses::OfGraphTasks {
+            match task.stage {
+                SHUFFLE => read_pairs(job, task.index, output, keep)?,
+                _ => read_with_witness(job, task.index, output, keep)?,
+            }
+        } else if task.stage == SHUFFLE {
             read_table(job, task.index, output, keep)?;
         } else {
             let mut shard = output[SHARD_PIECE as usize].reader();
@@ -237,7 +254,9 @@ impl DecodedOutput {
         self.kmers.sort_unstable_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
         let (mut output, room) =
             (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_workspace(&std::env::temp_dir()));
-        if task.stage == SHUFFLE {
+        if job.witnesses() == Witnesses::OfGraphTasks {
+            self.encode_unmerged(job, task, &mut output, &room)?;
+        } else if task.stage == SHUFFLE {
             let mut table = TableWriter::start(job, task.index, &mut output, &room);
             for (bucket, kmer, count) in self.kmers {
                 table.add_super_kmer(alone(bucket, kmer), count)?;
@@ -255,6 +274,86 @@ impl DecodedOutput {
         }
         Ok(output)
     }
+
+    /// For a joint seal. A k-mer that is listed twice is written twice.
+    fn encode_unmerged(
+        &self,
+        job: &KmerJob,
+        task: TaskId,
+        output: &mut Vec<Vec<u8>>,
+        room: &Workspace,
+    ) -> Result<(), Fault> {
+        let is_weak = |count: u64| count < job.params.min_count;
+        let reducer = job.pipeline.producers(task).next().filter(|_| task.stage == GRAPH).unwrap_or(task);
+        let mut table = vec![Vec::new(); job.pipeline.pieces(reducer) as usize];
+        let mut slicer = Slicer::new(job.geometry, TableWriter::new(job, reducer.index, &mut table));
+        for &(bucket, kmer, count) in &self.kmers {
+            slicer.add(bucket, |classes| classes[usize::from(is_weak(count))].push(kmer, count))?;
+        }
+        slicer.finish()?.finish()?;
+        if task == reducer {
+            *output = table;
+            return Ok(());
+        }
+        let piece = Piece::from_bytes(table.swap_remove(job.pipeline.reads(task).piece as usize));
+        let (witness, mut spectrum) = (WitnessWriter::new(job, task.index, &piece)?, Spectrum::default());
+        let mut shard = ShardWriter::with_witness(
+            job.params,
+            job.graph_buckets(task.index),
+            Some(witness),
+            output,
+            room,
+        )?;
+        for &(bucket, kmer, count) in &self.kmers {
+            spectrum.add(count, kmer.halves())?;
+            if !is_weak(count) {
+                shard.add(bucket, |[solid, _]| solid.push(kmer, count))?;
+            }
+        }
+        shard.finish()?.finish(spectrum)
+    }
+}
+
+/// Reads a table whose pieces hold both classes.
+fn read_pairs(
+    job: &KmerJob,
+    reducer: u32,
+    table: &[Piece],
+    mut each: impl FnMut(&DecodedBlock),
+) -> Result<(), Fault> {
+    for (piece, buckets) in table.iter().zip(job.table_pieces(reducer)) {
+        for class in [KmerClass::Solid, KmerClass::Weak] {
+            let mut blocks = BlockReader::of_pairs(piece.reader(), buckets.clone(), job.params, class)?;
+            while let Some(block) = blocks.next(&[])? {
+                each(block);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn read_with_witness(
+    job: &KmerJob,
+    index: u32,
+    output: &[Piece],
+    mut each: impl FnMut(&DecodedBlock),
+) -> Result<(), Fault> {
+    let (mut shard, witness) =
+        (output[SHARD_PIECE as usize].reader(), output[WITNESS_PIECE as usize].reader());
+    ShardHeader::read(&mut shard)?;
+    let mut solid = BlockReader::new(shard, job.graph_buckets(index), job.params, KmerClass::Solid)?;
+    let mut weak = BlockReader::new(witness, job.graph_buckets(index), job.params, KmerClass::Weak)?;
+    while let Some(bucket) = solid.peek().into_iter().chain(weak.peek()).min() {
+        let block = if solid.peek() == Some(bucket) { solid.next(&[])? } else { None };
+        block.into_iter().for_each(&mut each);
+        let models = block.map_or(&[][..], |block| &block.paths.paths);
+        while weak.peek() == Some(bucket)
+            && let Some(block) = weak.next(models)?.filter(|block| !block.kmers.is_empty())
+        {
+            each(block);
+        }
+    }
+    Ok(())
 }
 
 fn read_table(

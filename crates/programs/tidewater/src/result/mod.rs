@@ -56,7 +56,7 @@ pub fn root(spectrum: Hash, summary: Hash, graph: MerkleForest) -> Hash {
 pub fn root_of(result: &Path) -> Result<Hash, Error> {
     root_from(result, &Machine::default(), |extent, room| {
         let Extent { params, buckets, .. } = extent.clone();
-        Ok(check_shard(extent.frames()?, params, buckets, u64::MAX, room, |_| ())?.forest)
+        Ok(check_shard(extent.frames()?, params, buckets, u64::MAX, room, |_| Ok(()))?.forest)
     })
 }
 

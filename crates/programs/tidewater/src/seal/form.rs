@@ -22,7 +22,7 @@ use crate::{
     kmer::{Geometry, Kmer, SuperKmer},
     stage::{
         linker::{LinkRule, closed_junctions},
-        slicer::{neighbourhood, slice_order},
+        slicer::{neighbourhood, span},
     },
 };
 
@@ -79,7 +79,8 @@ impl FormChecker {
                 if has_more { kmers == SLICE_KMERS } else { (1..=SLICE_KMERS).contains(&kmers) },
                 MISCUT,
             )?;
-            let span = is_cut.then(|| span(blocks, self.geometry));
+            let span =
+                is_cut.then(|| span(blocks.into_iter().flat_map(|block| &block.paths.paths), self.geometry));
             if let Some(span) = &span {
                 require(previous < Some(*span.start()), MISCUT)?;
                 previous = has_more.then_some(*span.end());
@@ -124,20 +125,4 @@ impl FormChecker {
         let is_closed = &|kmer| closed.as_ref().is_some_and(|is_closed| is_closed(kmer));
         self.links.check(&SliceBlocks { solid, weak, is_closed })
     }
-}
-
-/// The first and the last of a slice's k-mers in [`slice_order`].
-fn span(blocks: [&DecodedBlock; 2], geometry: Geometry) -> RangeInclusive<u128> {
-    let (mut first, mut last) = (u128::MAX, 0);
-    for path in blocks.into_iter().flat_map(|block| &block.paths.paths) {
-        // A path's neighbourhoods are those of its two ends. Few paths have one that could move the span.
-        let [least, most] =
-            [0, path.more].map(|at| u128::from(neighbourhood(path.kmer(at, geometry), geometry)));
-        if least <= first >> Kmer::BITS || most >= last >> Kmer::BITS {
-            for key in path.kmers(geometry).map(|kmer| slice_order(kmer, geometry)) {
-                (first, last) = (first.min(key), last.max(key));
-            }
-        }
-    }
-    first..=last
 }

@@ -33,6 +33,11 @@ pub fn table_bytes_max(job: &KmerJob, reducer: u32, super_kmer_bits: u64) -> u64
     piece_bytes_max(job, reducer, super_kmer_bits) / 2 * 3 + overhead + FIXED_BYTES
 }
 
+/// A reducer's shards and witnesses hold what its table does, and each has a header and a digest.
+pub fn joint_bytes_max(job: &KmerJob, reducer: u32, super_kmer_bits: u64) -> u64 {
+    table_bytes_max(job, reducer, super_kmer_bits) + job.table_pieces(reducer).len() as u64 * FIXED_BYTES
+}
+
 /// The limit for a shard with its digest.
 pub fn shard_bytes_max(table_bits: u64) -> u64 {
     table_bits / 8 * SHARD_BYTES_PER_TABLE_BYTE + FIXED_BYTES

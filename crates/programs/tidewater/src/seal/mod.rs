@@ -8,13 +8,18 @@
 //! way, a proven table gives the tally that each of its graph tasks must have: its solid k-mers, and the lines of its
 //! spectrum.
 //!
+//! **A joint seal** reads no table. It tallies a reducer's shards and their [`witness`]es, which hold the weak k-mers, against the
+//! reads. `journal/joint-seal.md` has the argument.
+//!
 //! **The form.** Only one encoding of each multiset is accepted: the bytes that an honest task would write. [`form`]
 //! checks the blocks. Everything that follows from them (spectra, degrees, hashes) is computed again, and compared.
 
 mod batches;
+mod distinct;
 mod form;
 mod limits;
 mod links;
+mod witness;
 
 use std::{
     io::{self, BufRead},
@@ -25,7 +30,9 @@ use assay_commitment::Piece;
 use assay_dataflow::TaskId;
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
-use self::{batches::SuperKmerTallier, form::FormChecker};
+use self::{
+    batches::SuperKmerTallier, distinct::DistinctChecker, form::FormChecker, witness::WitnessChecker,
+};
 use crate::{
     Params, cpu,
     format::{
@@ -37,12 +44,12 @@ use crate::{
         spectrum::Spectrum,
         super_kmers,
     },
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     kmer::Geometry,
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
-        graph::{DIGEST_PIECE, Digester, SHARD_PIECE},
+        graph::{DIGEST_PIECE, Digester, SHARD_PIECE, WITNESS_PIECE},
         linker::LinkRule,
     },
 };
@@ -85,6 +92,9 @@ impl Seal for KmerJob {
 
     fn output_bytes_max(&self, task: TaskId, expected: Tally) -> u64 {
         match task.stage {
+            SHUFFLE if self.witnesses() == Witnesses::OfGraphTasks => {
+                limits::joint_bytes_max(self, task.index, expected.bits())
+            }
             SHUFFLE => limits::table_bytes_max(self, task.index, expected.bits()),
             _ => limits::shard_bytes_max(expected.bits()),
         }
@@ -98,11 +108,44 @@ impl Seal for KmerJob {
         workspace: &Workspace,
     ) -> Result<Tallied, Fault> {
         require(output.len() == self.pipeline.pieces(task) as usize, "it has the wrong number of pieces")?;
-        match task.stage {
-            SHUFFLE => self.tally_table(key, task.index, output),
-            GRAPH => self.tally_shard(key, task.index, output, workspace),
-            _ => Err(malformed("this stage has no seal")),
+        match (task.stage, self.witnesses()) {
+            (SHUFFLE, Witnesses::OfReducers) => self.tally_table(key, task.index, output),
+            (GRAPH, Witnesses::OfReducers) => self.tally_shard(key, task.index, output, workspace),
+            _ => Err(malformed("this stage has no seal of its own")),
         }
+    }
+
+    fn tally_jointly(
+        &self,
+        key: &TallyKey,
+        task: TaskId,
+        outputs: &[Piece],
+        workspace: &Workspace,
+    ) -> Result<Tally, Fault> {
+        let is_joint = task.stage == SHUFFLE && self.witnesses() == Witnesses::OfGraphTasks;
+        require(is_joint, "this stage has no joint seal")?;
+        let (members, pieces) = (self.pipeline.consumers(task), WITNESS_PIECE as usize + 1);
+        require(outputs.len() == members.len() * pieces, "it has the wrong number of pieces")?;
+        let (mut tallier, mut distinct) = (Tallier::new(key, 1), DistinctChecker::new());
+        let mut weak_left = self.kmers_max();
+        for (member, output) in members.zip(outputs.chunks(pieces)) {
+            let (buckets, mut spectrum) = (self.graph_buckets(member.index), Spectrum::default());
+            let weak = output[WITNESS_PIECE as usize].reader();
+            let weak = BlockReader::new(weak, buckets, self.params, KmerClass::Weak)?;
+            let mut witness = WitnessChecker::new(self.geometry, weak, &mut distinct, &mut weak_left);
+            let mut count = |block: &DecodedBlock| {
+                tally_block(&mut tallier, 0, block);
+                add_to_spectrum(&mut spectrum, block)
+            };
+            let each = |solid: &DecodedBlock| {
+                count(solid)?;
+                witness.check_beside(solid, &mut count)
+            };
+            let derived = self.check_own_shard(member.index, output, workspace, each)?;
+            witness.finish(count)?;
+            check_digest(output, Digest { spectrum, ..derived })?;
+        }
+        Ok(tallier.finish()[0])
     }
 }
 
@@ -123,10 +166,7 @@ impl KmerJob {
                     if class == KmerClass::Solid { index } else { pieces.len() as u32 },
                     block,
                 );
-                cpu::fastest(
-                    #[inline(always)]
-                    || spectrum.add_all(&block.kmers, &block.paths.counts),
-                )
+                add_to_spectrum(&mut spectrum, block)
             })?;
             let mut trailer = Vec::new();
             spectrum.encode(&mut trailer);
@@ -149,20 +189,38 @@ impl KmerJob {
         output: &[Piece],
         workspace: &Workspace,
     ) -> Result<Tallied, Fault> {
-        let (mut shard, digest) = (output[SHARD_PIECE as usize].reader(), &output[DIGEST_PIECE as usize]);
+        let mut tallier = Tallier::new(key, 1);
+        let mut derived = self.check_own_shard(index, output, workspace, |block| {
+            tally_block(&mut tallier, 0, block);
+            Ok(())
+        })?;
+        derived.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
+        tally_spectrum(&mut tallier, 0, &derived.spectrum);
+        check_digest(output, derived)?;
+        Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
+    }
+
+    /// Checks the header and the form of a graph task's shard.
+    fn check_own_shard(
+        &self,
+        index: u32,
+        output: &[Piece],
+        workspace: &Workspace,
+        each: impl FnMut(&DecodedBlock) -> Result<(), Fault>,
+    ) -> Result<Digest, Fault> {
+        let mut shard = output[SHARD_PIECE as usize].reader();
         let ShardHeader { params, buckets } = ShardHeader::read(&mut shard)?;
         require(
             params == self.params.in_result() && buckets == self.graph_buckets(index),
             "it is another task's shard",
         )?;
-        let mut tallier = Tallier::new(key, 1);
-        let each = |block: &DecodedBlock| tally_block(&mut tallier, 0, block);
-        let mut derived = check_shard(shard, params, buckets, self.kmers_max(), workspace, each)?;
-        derived.spectrum.absorb(&mut digest.reader())?;
-        tally_spectrum(&mut tallier, 0, &derived.spectrum);
-        require(holds_exactly(digest.reader(), &derived.encode())?, "its digest is not that of its shard")?;
-        Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
+        check_shard(shard, params, buckets, self.kmers_max(), workspace, each)
     }
+}
+
+fn check_digest(output: &[Piece], derived: Digest) -> Result<(), Fault> {
+    let is_right = holds_exactly(output[DIGEST_PIECE as usize].reader(), &derived.encode())?;
+    require(is_right, "its digest is not that of its shard")
 }
 
 /// Checks the form of what follows a shard's header, and returns its digest, less the spectrum.
@@ -172,7 +230,7 @@ pub fn check_shard(
     buckets: Range<u32>,
     kmers_max: u64,
     workspace: &Workspace,
-    mut each: impl FnMut(&DecodedBlock),
+    mut each: impl FnMut(&DecodedBlock) -> Result<(), Fault>,
 ) -> Result<Digest, Fault> {
     let geometry = Geometry::new(params.k);
     let mut solid = BlockReader::new(blocks, buckets.clone(), params, KmerClass::Solid)?;
@@ -183,7 +241,7 @@ pub fn check_shard(
         &mut no_weak,
         buckets.end,
         |_, block, payload| {
-            each(block);
+            each(block)?;
             digester.add_block(block.bucket, &block.paths, payload)
         },
     )?;
@@ -196,6 +254,13 @@ fn tally_block(tallier: &mut Tallier, account: u32, block: &DecodedBlock) {
         #[inline(always)]
         || tallier.add_each(account, block.bucket.into(), &block.kmers, &block.paths.counts),
     );
+}
+
+fn add_to_spectrum(spectrum: &mut Spectrum, block: &DecodedBlock) -> Result<(), Fault> {
+    cpu::fastest(
+        #[inline(always)]
+        || spectrum.add_all(&block.kmers, &block.paths.counts),
+    )
 }
 
 fn tally_spectrum(tallier: &mut Tallier, account: u32, spectrum: &Spectrum) {

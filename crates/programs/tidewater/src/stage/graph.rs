@@ -12,6 +12,7 @@ use assay_program::{Fault, Sink, Workspace};
 use super::{
     linker::{LinkRule, Linker},
     slicer::{BucketSlice, SliceSink, Slicer},
+    witness::WitnessWriter,
 };
 use crate::{
     Params, cpu,
@@ -23,13 +24,14 @@ use crate::{
         shard::ShardHeader,
         spectrum::Spectrum,
     },
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     kmer::{Geometry, Paths},
     result::{junctions::Junctions, tree::Leaf},
 };
 
 pub const DIGEST_PIECE: u32 = 0;
 pub const SHARD_PIECE: u32 = 1;
+pub const WITNESS_PIECE: u32 = 2;
 
 pub fn run(
     job: &KmerJob,
@@ -38,10 +40,15 @@ pub fn run(
     output: &mut dyn Sink,
     workspace: &Workspace,
 ) -> Result<(), Fault> {
-    let mut shard = ShardWriter::start(job.params, job.graph_buckets(index), output, workspace)?;
+    let has_witness = job.witnesses() == Witnesses::OfGraphTasks;
+    // Such a task reads one piece.
+    let witness = has_witness.then(|| WitnessWriter::new(job, index, &tables[0])).transpose()?;
+    let read = if has_witness { BlockReader::of_pairs } else { BlockReader::new };
+    let mut shard =
+        ShardWriter::with_witness(job.params, job.graph_buckets(index), witness, output, workspace)?;
     let (mut spectrum, mut kmers) = (Spectrum::default(), 0);
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
-        let mut blocks = BlockReader::new(table.reader(), buckets, job.params, KmerClass::Solid)?;
+        let mut blocks = read(table.reader(), buckets, job.params, KmerClass::Solid)?;
         while let Some(block) = blocks.next(&[])? {
             kmers += block.kmers.len() as u64;
             require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
@@ -66,12 +73,23 @@ pub struct ShardWriter<'a> {
     writer: BlockWriter,
     frames: FrameWriter,
     digester: Digester<'a>,
+    witness: Option<WitnessWriter<'a>>,
 }
 
 impl<'a> ShardWriter<'a> {
     pub fn start(
         params: Params,
         buckets: Range<u32>,
+        output: &'a mut dyn Sink,
+        workspace: &'a Workspace,
+    ) -> Result<Slicer<Self>, Fault> {
+        Self::with_witness(params, buckets, None, output, workspace)
+    }
+
+    pub fn with_witness(
+        params: Params,
+        buckets: Range<u32>,
+        witness: Option<WitnessWriter<'a>>,
         output: &'a mut dyn Sink,
         workspace: &'a Workspace,
     ) -> Result<Slicer<Self>, Fault> {
@@ -83,12 +101,16 @@ impl<'a> ShardWriter<'a> {
             writer: BlockWriter::new(params, KmerClass::Solid),
             frames: FrameWriter::new(buckets.start),
             digester: Digester::new(geometry, buckets, workspace),
+            witness,
         };
         Ok(Slicer::new(geometry, shard))
     }
 
     /// The spectrum passes through, since it counts weak k-mers too.
     pub fn finish(self, spectrum: Spectrum) -> Result<(), Fault> {
+        if let Some(witness) = self.witness {
+            witness.finish(self.output)?;
+        }
         self.output.write(DIGEST_PIECE, &Digest { spectrum, ..self.digester.finish()? }.encode())
     }
 }
@@ -102,7 +124,11 @@ impl SliceSink for ShardWriter<'_> {
             || writer.encode(paths, &[]),
         );
         self.digester.add_block(slice.bucket, paths, payload)?;
-        self.output.write(SHARD_PIECE, self.frames.frame(slice.bucket, payload))
+        self.output.write(SHARD_PIECE, self.frames.frame(slice.bucket, payload))?;
+        match &mut self.witness {
+            Some(witness) => witness.follow(&slice, self.writer.written(), self.output),
+            None => Ok(()),
+        }
     }
 }
 

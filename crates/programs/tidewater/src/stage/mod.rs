@@ -14,6 +14,7 @@ pub mod shuffle;
 pub mod slicer;
 mod stretches;
 pub mod summarize;
+pub mod witness;
 
 fn bytes(pieces: &[assay_commitment::Piece]) -> u64 {
     pieces.iter().map(|piece| piece.name().bytes).sum()

@@ -1,7 +1,8 @@
 //! The reducer: from super-k-mers to a *table* of exact counts.
 //!
 //! A table has a piece for each graph task that reads it: the solid k-mers of that task's buckets, and the
-//! spectrum of those buckets. Its last piece, the witness, holds the weak k-mers. Only the seal reads that.
+//! spectrum of those buckets. Only the seal needs the weak k-mers. If it is a joint one, a weak block follows each solid one, for
+//! the graph task to pass on. Otherwise they are in a last piece, the witness.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -24,7 +25,7 @@ use crate::{
         spectrum::Spectrum,
         super_kmers::SuperKmerReader,
     },
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     kmer::SuperKmer,
     sorter::Sorter,
 };
@@ -100,7 +101,8 @@ pub struct TableWriter<'a> {
     piece: usize,
     spectrum: Spectrum,
     solid: (BlockWriter, FrameWriter),
-    weak: Option<(BlockWriter, FrameWriter)>,
+    weak: (BlockWriter, FrameWriter),
+    witnesses: Witnesses,
     linker: Linker,
 }
 
@@ -111,23 +113,44 @@ impl<'a> TableWriter<'a> {
         output: &'a mut dyn Sink,
         workspace: &'a Workspace,
     ) -> KmerCounter<'a, Self> {
+        KmerCounter::new(job.params, job.kmers_max(), workspace, Self::new(job, reducer, output))
+    }
+
+    pub fn new(job: &KmerJob, reducer: u32, output: &'a mut dyn Sink) -> Self {
         let writer = |class| {
             (BlockWriter::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start))
         };
-        let table = Self {
+        Self {
             output,
             pieces: job.table_pieces(reducer).collect(),
             piece: 0,
             spectrum: Spectrum::default(),
             solid: writer(KmerClass::Solid),
-            weak: job.has_witnesses().then(|| writer(KmerClass::Weak)),
+            weak: writer(KmerClass::Weak),
+            witnesses: job.witnesses(),
             linker: Linker::new(job.geometry),
-        };
-        KmerCounter::new(job.params, job.kmers_max(), workspace, table)
+        }
     }
 
     pub fn finish(mut self) -> Result<(), Fault> {
         (self.piece..self.pieces.len()).try_for_each(|_| self.end_piece())
+    }
+
+    /// Writes a block of each class, even an empty one, into the graph task's piece.
+    fn write_pair(&mut self, slice: &BucketSlice) -> Result<(), Fault> {
+        let (solid, frames) = &mut self.solid;
+        let paths = self.linker.link(slice, KmerClass::Solid, LinkRule::Heaviest);
+        let payload = cpu::fastest(
+            #[inline(always)]
+            || solid.encode(paths, &[]),
+        );
+        self.output.write(self.piece as u32, frames.frame(slice.bucket, payload))?;
+        let (paths, weak) = (self.linker.link(slice, KmerClass::Weak, LinkRule::Heaviest), &mut self.weak.0);
+        let payload = cpu::fastest(
+            #[inline(always)]
+            || weak.encode_without_variants(paths),
+        );
+        self.output.write(self.piece as u32, frames.frame(slice.bucket, payload))
     }
 
     fn end_piece(&mut self) -> Result<(), Fault> {
@@ -151,6 +174,9 @@ impl SliceSink for TableWriter<'_> {
                 || self.spectrum.add_all(&class.kmers, &class.counts),
             )?;
         }
+        if self.witnesses == Witnesses::OfGraphTasks {
+            return self.write_pair(&slice);
+        }
         let mut write = |class: KmerClass,
                          piece: usize,
                          (writer, frames): &mut (BlockWriter, FrameWriter),
@@ -166,11 +192,11 @@ impl SliceSink for TableWriter<'_> {
             self.output.write(piece as u32, frames.frame(slice.bucket, payload)).map(|()| true)
         };
         let has_solid = write(KmerClass::Solid, self.piece, &mut self.solid, &[])?;
-        if let Some(weak) = &mut self.weak {
+        if self.witnesses == Witnesses::OfReducers {
             write(
                 KmerClass::Weak,
                 self.pieces.len(),
-                weak,
+                &mut self.weak,
                 if has_solid { self.solid.0.written() } else { &[] },
             )?;
         }

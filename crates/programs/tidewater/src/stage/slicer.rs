@@ -5,11 +5,13 @@
 //! each other and with their errors, so a slice's weak k-mers can be written as variants of its solid ones. Which
 //! k-mers share a slice depends on the k-mers alone.
 
+use std::ops::RangeInclusive;
+
 use assay_program::Fault;
 
 use crate::{
     format::block::SLICE_KMERS,
-    kmer::{CountedKmers, Geometry, Kmer, dna::mask},
+    kmer::{CountedKmers, Geometry, Kmer, SuperKmer, dna::mask},
 };
 
 /// Distinct k-mers of one bucket, in no particular order.
@@ -106,6 +108,27 @@ impl<S: SliceSink> Slicer<S> {
 #[inline(always)]
 pub fn slice_order(kmer: Kmer, geometry: Geometry) -> u128 {
     u128::from(neighbourhood(kmer, geometry)) << Kmer::BITS | u128::from(kmer.0)
+}
+
+/// The first and the last of these paths' k-mers in [`slice_order`].
+pub fn span<'a>(paths: impl IntoIterator<Item = &'a SuperKmer>, geometry: Geometry) -> RangeInclusive<u128> {
+    let (mut first, mut last) = (u128::MAX, 0);
+    for &path in paths {
+        // Few paths have a neighbourhood that could move the span.
+        let [least, most] = neighbourhoods(path, geometry);
+        if least <= first >> Kmer::BITS || most >= last >> Kmer::BITS {
+            for key in path.kmers(geometry).map(|kmer| slice_order(kmer, geometry)) {
+                (first, last) = (first.min(key), last.max(key));
+            }
+        }
+    }
+    first..=last
+}
+
+/// A path's neighbourhoods are those of its two ends, the lesser first.
+#[inline(always)]
+pub fn neighbourhoods(path: SuperKmer, geometry: Geometry) -> [u128; 2] {
+    [0, path.more].map(|at| u128::from(neighbourhood(path.kmer(at, geometry), geometry)))
 }
 
 /// A k-mer's *neighbourhood*: the half flank next to the minimizer on its longer side, and which side that is.

@@ -19,7 +19,7 @@ fn honest(k: u32, min_count: u64) -> TestJob {
     TestJob::run(&reads(Shape::Hot, 3000), Params::new(k, min_count).unwrap(), [2, 2, 3])
 }
 
-fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
+pub fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
     let bytes = prop_oneof![
         vec(any::<u8>(), 0..3),
         vec(any::<u8>(), 0..40),
@@ -29,7 +29,7 @@ fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
     vec((any::<Index>(), 0..3usize, bytes), 1..4)
 }
 
-fn damaged(piece: &Piece, damage: &[(Index, usize, Vec<u8>)]) -> Piece {
+pub fn damaged(piece: &Piece, damage: &[(Index, usize, Vec<u8>)]) -> Piece {
     let mut bytes = piece.to_bytes().unwrap().to_vec();
     for (at, kind, new) in damage {
         let at = at.index(bytes.len() + 1);

@@ -5,6 +5,7 @@ mod forms;
 mod hostile;
 mod hostile_numbers;
 mod input;
+mod joint;
 mod limits;
 mod lookups;
 mod merging;
@@ -27,7 +28,7 @@ use tempfile::TempDir;
 
 use crate::{
     Export, Machine, Params, VERSION, export,
-    job::KmerJob,
+    job::{KmerJob, Witnesses},
     lab::{Shape, forge::DecodedOutput, write_reads},
     plan::{self, FleetSize, Overrides, SHUFFLE},
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
@@ -70,10 +71,21 @@ impl TestJob {
         let sizes: Vec<_> = parts.iter().map(|part| part.len() as u64).collect();
         let mut draft = plan::draft(params, 0, FleetSize::default(), overrides);
         draft.pipeline.program.version = version;
-        let job = KmerJob::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
+        let mut pipeline = plan::finish(&draft.pipeline, overrides, &sizes);
+        plan::set_witnesses(&mut pipeline, Witnesses::OfReducers);
+        let job = KmerJob::new(&pipeline).unwrap().into();
         let scratch = Arc::new(tempfile::tempdir().unwrap());
         let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
         Self { job, parts: pieces(parts), workspace, scratch, outputs: BTreeMap::new() }
+    }
+
+    /// The same job with one seal for each table and its shards, where the others have a seal for each. Only its mappers have run.
+    fn sealed_jointly(&self) -> Self {
+        let (mut grid, mut pipeline) = (self.clone(), self.job.pipeline.clone());
+        plan::set_witnesses(&mut pipeline, Witnesses::OfGraphTasks);
+        grid.job = KmerJob::new(&pipeline).unwrap().into();
+        grid.outputs.retain(|task, _| task.stage < SHUFFLE);
+        grid
     }
 
     fn with_memory(mut self, bytes: usize) -> Self {

@@ -37,6 +37,7 @@ fn assert_matches_the_definition(grid: &TestJob, sequences: &[String]) {
     assert!(as_unitigs(super_kmers, k) == naive.unitigs());
     assert_eq!(root_of(result.path()).unwrap(), grid.root());
     assert_eq!(grid.unproven(), []);
+    super::joint::assert_is_the_same_with_joint_seals(grid);
 }
 
 /// Overlapping reads, with errors, of a genome that is full of tandem repeats and hairpins.
@@ -316,12 +317,13 @@ fn a_pipeline_of_another_shape_or_version_does_not_load() {
     let ours = plan::draft(Params::default(), 0, FleetSize::default(), Overrides::default()).pipeline;
     let (mut newer, mut no_witness, mut even_k) = (ours.clone(), ours.clone(), ours);
     newer.program.version += 1;
-    no_witness.stages[usize::from(SHUFFLE)].extras.clear();
+    no_witness.stages[usize::from(plan::GRAPH)].extras.pop();
+    assert!(crate::validate(&no_witness).is_err());
+    plan::set_witnesses(&mut no_witness, Witnesses::None);
+    assert!(crate::validate(&no_witness).is_err());
     even_k.program.params = r#"{"k":30,"min_count":2}"#.into();
     assert!(matches!(KmerJob::new(&newer), Err(Fault::Local(_))));
-    assert!(
-        [no_witness, even_k].iter().all(|pipeline| matches!(KmerJob::new(pipeline), Err(Fault::Rejected(_))))
-    );
+    assert!(matches!(KmerJob::new(&even_k), Err(Fault::Rejected(_))));
 }
 
 /// A runner sets aside what a stage declares, and lets its kernel take up to all of its memory. Only the sandbox holds a

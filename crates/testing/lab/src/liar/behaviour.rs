@@ -258,6 +258,7 @@ impl LiarBehaviour {
             LiarKind::Always | LiarKind::Sybil | LiarKind::Confess => produces,
             LiarKind::Once
             | LiarKind::Nudge
+            | LiarKind::Split
             | LiarKind::Three
             | LiarKind::Everywhere
             | LiarKind::Respell

@@ -70,6 +70,7 @@ impl Forgery {
             LiarKind::Respell => well_formed(Lie::Respell),
             LiarKind::Pad => well_formed(Lie::Pad),
             LiarKind::Nudge => well_formed(Lie::ChangeOne),
+            LiarKind::Split => well_formed(Lie::SplitCount),
             LiarKind::Three => well_formed(Lie::InPieces(3)),
             LiarKind::Everywhere => well_formed(Lie::InEveryPiece),
             _ => well_formed(Lie::MoveOne).or_else(|| well_formed(Lie::ChangeOne)),

@@ -24,6 +24,8 @@ pub enum LiarKind {
     Once,
     /// Forges one output, in which a single number is off by one.
     Nudge,
+    /// Forges one table or shard, in which a k-mer's count is split into a solid part and a weak one. Its tally is right.
+    Split,
     /// Forges one output, in three of its pieces, and produces nothing in later stages.
     Three,
     /// Forges one output, in every piece, and produces nothing in later stages.

@@ -8,7 +8,7 @@ use assay_ledger::Job;
 use super::{has_outlasted, is_worth_redoing, waste_factor};
 use crate::{
     params::{CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR},
-    policy::{audits, estimate, needs, shuffle},
+    policy::{audits, estimate, needs, seals, shuffle},
     state::{RateSample, RunnerState, State},
 };
 
@@ -16,9 +16,10 @@ use crate::{
 pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let stage = state.stage(job.id, id.stage);
     let wanted = stage.demand.of(id.index).believed(audits::may_be_announced(job, id));
+    let redone = seals::redone_for_a_copy(state, job, id);
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
     if wanted == 0.0
-        || stage.queued > 0
+        || state.stage(job.id, redone.stage).queued > 0
         || state.throughput.fleet().idle == 0
         || estimate::is_congested(state, job, id.stage)
         || estimate::are_readers_the_cause(state, job, id)
@@ -28,9 +29,10 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     // A copy would have to take turns with other jobs, just as the output does.
     let soft = state.throughput.job(job.id);
     let fresh_rate = estimate::fresh_uplink(state) / soft.sharing.jobs;
-    let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
-    let size = estimate::size_factor(state, job, id) as f64;
-    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * size * soft.sharing.jobs;
+    let outputs = if redone == id { 1 } else { job.pipeline.consumers(redone).len() };
+    let send_s = wanted * outputs as f64 * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
+    let size = estimate::size_factor(state, job, redone) as f64;
+    let make_s = estimate::quickest_attempt_s(state, job, redone.stage) * size * soft.sharing.jobs;
     let is_slow = |holder: &RunnerState| {
         let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
         let task = state.task(job.id, id);
@@ -42,7 +44,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         // Shares are fitted for each job alone, so beside another job holders finish further apart.
         let tolerated = LAG_TOLERATED * if state.jobs.len() > 1 { 2.0 } else { 1.0 };
         let delay_s = backlog.unsent_bytes / rate - tolerated * estimate::transfers_left_s(state, job);
-        is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
+        is_worth_redoing(state, job, redone.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     // What is owed is shared out by rate, so a holder that is known to be far slower than another owes too little to be judged.
     let holders = state.holders(job, id);

@@ -34,6 +34,11 @@ pub struct DecodedBlock {
 }
 
 impl DecodedBlock {
+    /// Whether all its paths are originals, and so in the order of their first windows.
+    pub fn has_no_variants(&self) -> bool {
+        self.models.last().is_none_or(|&model| model == ORIGINAL)
+    }
+
     #[cfg(any(test, feature = "lab"))]
     pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
         self.kmers.iter().copied().zip(self.paths.counts.iter().copied())
@@ -61,7 +66,15 @@ struct BlockDecoder {
 
 impl<R: BufRead> BlockReader<R> {
     pub fn new(source: R, buckets: Range<u32>, params: Params, class: KmerClass) -> Result<Self, Fault> {
-        let mut frames = FrameReader::new(source, buckets);
+        Self::of_frames(FrameReader::new(source, buckets), params, class)
+    }
+
+    /// Reads one class of a list that has, for each slice, a solid block and then a weak one.
+    pub fn of_pairs(source: R, buckets: Range<u32>, params: Params, class: KmerClass) -> Result<Self, Fault> {
+        Self::of_frames(FrameReader::new(source, buckets).alternating(class as u8), params, class)
+    }
+
+    fn of_frames(mut frames: FrameReader<R>, params: Params, class: KmerClass) -> Result<Self, Fault> {
         let (geometry, counts) = (Geometry::new(params.k), CountCode::new(class, params.min_count));
         Ok(Self {
             upcoming: frames.advance()?,

@@ -72,6 +72,14 @@ impl BlockWriter {
         self.put_all(block, solid)
     }
 
+    /// Quicker to write and to read, and longer: for a block that seldom leaves its machine.
+    #[inline(always)]
+    pub fn encode_without_variants(&mut self, block: &Paths) -> &[u8] {
+        self.models.chosen.clear();
+        self.models.chosen.resize(block.paths.len(), ORIGINAL);
+        self.put_all(block, &[])
+    }
+
     /// A lie that no tally shows: one path, if there is such a path, goes without its model.
     #[cfg(test)]
     pub fn encode_with_an_original(

@@ -92,6 +92,7 @@ impl Leg<'_> {
         if is_stopped {
             payload = self.estimate;
         } else {
+            payload.set_apart_witnesses(&status, grid.notary_metric("assay_notary_result_bytes_total")?);
             payload.input = grid.notary_metric("assay_notary_input_bytes_total")?;
         }
         let correct = match (is_stopped, grid.has_misbehaved()?) {
