@@ -37,6 +37,12 @@ trials! {
     committing_to_garbage: "malformed@count",
     committing_to_a_huge_output: "huge@graph",
     padding_a_table: "pad@shuffle",
+    padding_a_shard: "pad@graph",
+    splitting_a_count_in_a_table: "split@shuffle",
+    splitting_a_count_between_a_shard_and_its_witness: "split@graph",
+    naming_a_witness_that_does_not_exist: "phantom@graph",
+    withholding_shards: "withhold@graph",
+    rejecting_a_true_table: "reject@graph",
     claiming_a_rejection: "reject@shuffle",
     lying_and_leaving: "leave@shuffle",
     lying_under_many_identities: "sybil@count",
@@ -104,6 +110,21 @@ fn a_mapper_that_respells_its_pieces_is_convicted_though_no_seal_breaks() {
     let (cluster, reads) = (cluster("--workers 4 --liars respell@count=1"), Reads::new("500K", 1));
     let status = reads.expect_result(&cluster, reads.submit(&cluster, WIDTHS));
     assert_eq!((status.convicted.len(), cluster.lies().unwrap().len()), (1, 1));
+}
+
+/// Both lies leave the shards true, so their seal holds. Only an audit shows them.
+#[test]
+fn a_hidden_false_table_or_a_respelled_witness_changes_no_root_and_frames_nobody() {
+    let reads = Reads::new("500K", 1);
+    for liar in ["hide@shuffle", "respell@graph"] {
+        for audit_rate in [0, 1] {
+            let cluster = cluster(&format!("--workers 4 --liars {liar}=2 --audit-rate {audit_rate}"));
+            let status = reads.expect_result(&cluster, reads.submit(&cluster, WIDTHS));
+            let lies = cluster.lies().unwrap();
+            assert!(lies.iter().any(|lie| lie.stage == "graph"), "{liar} told only {lies:?}");
+            assert!(status.convicted.iter().all(|worker| lies.iter().any(|lie| lie.worker == *worker)));
+        }
+    }
 }
 
 /// At 3%, four or more of eight lies are caught about once in 20,000 runs.

@@ -8,15 +8,16 @@ use super::reads::Random;
 use crate::{
     format::{
         add,
-        block::{BlockReader, DecodedBlock, KmerClass},
+        block::{BlockReader, BlockWriter, DecodedBlock, KmerClass},
         digest::Digest,
-        malformed,
+        frame::FrameWriter,
+        malformed, require,
         shard::ShardHeader,
         spectrum::Spectrum,
         super_kmers::{self, SuperKmerWriter},
     },
     job::{KmerJob, Witnesses},
-    kmer::{Kmer, SuperKmer},
+    kmer::{Kmer, Paths, SuperKmer},
     plan::{COUNT, GRAPH, SHUFFLE},
     result::local_workspace,
     stage::{
@@ -39,7 +40,8 @@ pub enum Lie {
     InPieces(u32),
     /// `ChangeOne` in every piece of a mapper's. In later stages, in one.
     InEveryPiece,
-    /// A mapper's true k-mers, with one super-k-mer of every piece split in two. In later stages, `ChangeOne`.
+    /// A mapper's true k-mers, with one super-k-mer of every piece split in two. A graph task's true shard, with each k-mer
+    /// of its witness as a path of its own. Elsewhere, `ChangeOne`.
     Respell,
     /// A mapper's true k-mers, each as a super-k-mer of its own. In later stages, the truth and a million invented
     /// k-mers.
@@ -65,6 +67,9 @@ pub fn forge(
     let mut forger = Forger { job: &job, random: Random(seed), lie };
     match task.stage {
         COUNT => forger.pieces(honest),
+        GRAPH if lie == Lie::Respell && job.witnesses() == Witnesses::OfGraphTasks => {
+            respell_witness(&job, task.index, honest)
+        }
         SHUFFLE | GRAPH => DecodedOutput::of(&job, task, honest).and_then(|mut contents| {
             forger.miscount(&mut contents.kmers, task);
             contents.encode(&job, task)
@@ -231,7 +236,7 @@ impl DecodedOutput {
         if job.witnesses() == Witnesses::OfGraphTasks {
             match task.stage {
                 SHUFFLE => read_pairs(job, task.index, output, keep)?,
-                _ => read_with_witness(job, task.index, output, keep)?,
+                _ => read_with_witness(job, task.index, output, |_, block| keep(block))?,
             }
         } else if task.stage == SHUFFLE {
             read_table(job, task.index, output, keep)?;
@@ -332,11 +337,31 @@ fn read_pairs(
     Ok(())
 }
 
+fn respell_witness(job: &KmerJob, index: u32, honest: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
+    let mut writer = BlockWriter::new(job.params, KmerClass::Weak);
+    let (mut frames, mut witness) = (FrameWriter::new(job.graph_buckets(index).start), Vec::new());
+    read_with_witness(job, index, honest, |class, block| {
+        if class == KmerClass::Weak {
+            let mut kmers: Vec<_> = block.iter().collect();
+            kmers.sort_by_key(|(kmer, _)| kmer.by_window());
+            let (paths, counts) =
+                kmers.iter().map(|&(kmer, count)| (alone(block.bucket, kmer), count)).unzip();
+            let paths = Paths { paths, counts, is_cut: block.paths.is_cut };
+            witness.extend(frames.frame(block.bucket, writer.encode_without_variants(&paths)));
+        }
+    })?;
+    let mut output = copies(honest)?;
+    require(witness != output[WITNESS_PIECE as usize], "it has nothing to respell")?;
+    output[WITNESS_PIECE as usize] = witness;
+    Ok(output)
+}
+
+/// Reads a shard and its witness, with the empty blocks that end a slice's weak ones.
 fn read_with_witness(
     job: &KmerJob,
     index: u32,
     output: &[Piece],
-    mut each: impl FnMut(&DecodedBlock),
+    mut each: impl FnMut(KmerClass, &DecodedBlock),
 ) -> Result<(), Fault> {
     let (mut shard, witness) =
         (output[SHARD_PIECE as usize].reader(), output[WITNESS_PIECE as usize].reader());
@@ -345,12 +370,15 @@ fn read_with_witness(
     let mut weak = BlockReader::new(witness, job.graph_buckets(index), job.params, KmerClass::Weak)?;
     while let Some(bucket) = solid.peek().into_iter().chain(weak.peek()).min() {
         let block = if solid.peek() == Some(bucket) { solid.next(&[])? } else { None };
-        block.into_iter().for_each(&mut each);
+        block.into_iter().for_each(|block| each(KmerClass::Solid, block));
         let models = block.map_or(&[][..], |block| &block.paths.paths);
         while weak.peek() == Some(bucket)
-            && let Some(block) = weak.next(models)?.filter(|block| !block.kmers.is_empty())
+            && let Some(block) = weak.next(models)?
         {
-            each(block);
+            each(KmerClass::Weak, block);
+            if block.kmers.is_empty() {
+                break;
+            }
         }
     }
     Ok(())
@@ -362,7 +390,9 @@ fn read_table(
     table: &[Piece],
     mut each: impl FnMut(&DecodedBlock),
 ) -> Result<(), Fault> {
-    let (witness, pieces) = table.split_last().expect("a table has a witness");
+    // A job that nothing checks has no witness.
+    let (pieces, witness) = table.split_at(job.table_pieces(reducer).len());
+    let witness = witness.first().cloned().unwrap_or_else(|| Piece::from_bytes(Vec::new()));
     let mut weak =
         BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, KmerClass::Weak)?;
     for (piece, buckets) in pieces.iter().zip(job.table_pieces(reducer)) {

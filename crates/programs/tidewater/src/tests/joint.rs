@@ -348,10 +348,12 @@ fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard() {
 
 #[test]
 fn a_witness_may_be_spelled_in_any_way_and_changes_no_root() {
-    let honest = grid(2, [1, 1, 1]);
-    let respelled = honest.with_output(SHARD, honest.with_weak_blocks(&honest.weak_blocks())).finished();
-    assert!(respelled.output(SHARD) != honest.output(SHARD));
-    assert_eq!((respelled.joint_verdict(TABLE), respelled.root()), (Proven, honest.root()));
+    for honest in [grid(2, [1, 1, 1]), grid_with_a_cut_bucket()] {
+        let forged = forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Respell).unwrap();
+        let respelled = honest.with_output(SHARD, forged).finished();
+        assert!(respelled.output(SHARD) != honest.output(SHARD));
+        assert_eq!((respelled.joint_verdict(TABLE), respelled.root()), (Proven, honest.root()));
+    }
 }
 
 #[test]

@@ -24,7 +24,10 @@ use assay_runner::{
 };
 use tokio::{sync::Notify, time::sleep};
 
-use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRunId, forgery::Forgery, hoard::Hoard};
+use super::{
+    Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRunId, forgery::Forgery, hiding::TruePieces,
+    hoard::Hoard,
+};
 
 /// How many tasks a sleeper runs honestly before it lies.
 const SLEEPER_RUNS: usize = 12;
@@ -45,6 +48,7 @@ pub struct LiarBehaviour {
     logged: Mutex<BTreeSet<(JobId, TaskId, Evidence)>>,
     done: Notify,
     hoard: Hoard,
+    hidden: TruePieces,
     /// When it last began a task or sent a byte slowly, if it has since it last reconnected.
     last_busy: Mutex<Option<Instant>>,
 }
@@ -121,8 +125,8 @@ impl FaultHooks for LiarBehaviour {
 
 impl LiarBehaviour {
     pub fn new(liar: Liar, id: NodeId, seed: u64, collusion: Collusion) -> Self {
-        let (pipelines, runs, started, logged, done, hoard, last_busy) = Default::default();
-        Self { liar, id, seed, collusion, pipelines, runs, started, logged, done, hoard, last_busy }
+        let (pipelines, runs, started, logged, done, hoard, hidden, last_busy) = Default::default();
+        Self { liar, id, seed, collusion, pipelines, runs, started, logged, done, hoard, hidden, last_busy }
     }
 
     /// Returns when a liar that means to leave has told its lie.
@@ -220,6 +224,9 @@ impl LiarBehaviour {
         {
             return self.tell(attempt, inputs, truth, forgery).await.map(Some);
         }
+        if let Some(cover) = self.hidden.cover(attempt, &inputs.pieces).await? {
+            return self.tell(attempt, inputs, truth, cover).await.map(Some);
+        }
         if self.liar.kind == LiarKind::Confess && task.stage > 0 {
             // A plain lie convicts the account, which voids the respelled output too.
             if !self.started.lock().await.iter().any(|(its_job, its)| *its_job == job && its.stage == 0) {
@@ -234,6 +241,9 @@ impl LiarBehaviour {
             return Ok(None);
         }
         let Some(forgery) = self.invent(attempt, truth).await? else { return Ok(None) };
+        if self.liar.kind == LiarKind::Hide {
+            self.hidden.keep(attempt, truth)?;
+        }
         if kind == AttemptKind::Produce {
             self.collusion.share(kernel_run, &forgery)?;
         }
@@ -259,6 +269,7 @@ impl LiarBehaviour {
             LiarKind::Once
             | LiarKind::Nudge
             | LiarKind::Split
+            | LiarKind::Hide
             | LiarKind::Three
             | LiarKind::Everywhere
             | LiarKind::Respell

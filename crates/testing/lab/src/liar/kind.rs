@@ -26,11 +26,13 @@ pub enum LiarKind {
     Nudge,
     /// Forges one table or shard, in which a k-mer's count is split into a solid part and a weak one. Its tally is right.
     Split,
+    /// Forges one table, and writes the shards of the true one, so that their seal holds.
+    Hide,
     /// Forges one output, in three of its pieces, and produces nothing in later stages.
     Three,
     /// Forges one output, in every piece, and produces nothing in later stages.
     Everywhere,
-    /// As a mapper, writes the true k-mers in other segments, or a user's lines in reverse, so that no seal breaks.
+    /// As a mapper, writes the true k-mers in other segments, or a user's lines in reverse. In the graph, respells a witness. No seal breaks.
     Respell,
     /// Forges one output that is well-formed and many times too long.
     Pad,

@@ -3,6 +3,7 @@
 mod behaviour;
 mod collusion;
 mod forgery;
+mod hiding;
 mod hoard;
 mod kind;
 

@@ -19,9 +19,10 @@ use crate::{
 };
 
 #[rustfmt::skip]
-const LIARS: [&str; 16] = [
+const LIARS: [&str; 19] = [
     "always", "once", "three", "everywhere", "sleeper", "voucher", "lazy", "accuser",
     "corrupt", "withhold", "stall", "malformed", "huge", "reject", "leave", "sybil",
+    "split", "hide", "respell",
 ];
 const STAGES: [&str; 6] = ["", "", "@count", "@shuffle", "@graph", "@summarize"];
 
