@@ -27,6 +27,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [why-seals](why-seals.md) | The main decision: why sampling cannot keep the promise, and what does, with a small example. |
 | [kmer-seals](kmer-seals.md) | What a seal checks, and why that leaves a liar no room. |
+| [joint-seal](joint-seal.md) | One seal for a table and its shards: why only one result passes, and whom a broken seal accuses. |
 | [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |

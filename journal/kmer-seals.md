@@ -5,7 +5,7 @@
 - **Decision.** The seal checks directly that each step of the writer would give the bytes that it sees. Writing the output again remains in the tests, as the
   reference for that check.
 - **Result.** Sealing takes 57% less CPU for tables and 46% less for shards. The two checks agreed on a million random outputs and over 100,000 damaged ones.
-- **Status.** Current. Read [why-seals.md](why-seals.md) first. [output-limits.md](output-limits.md) adds limits on an output's length.
+- **Status.** Current, but most jobs now check a table and its shards in [one seal](joint-seal.md). Read [why-seals.md](why-seals.md) first. [output-limits.md](output-limits.md) adds limits on an output's length.
 
 A reducer's output is a *table* of counted k-mers, and a graph task's is a *shard* of the de Bruijn graph. A notary proves each with a seal that has two halves.
 The **tally** shows that the output holds the right k-mers. The check of **form** shows that it writes them in the one permitted way.
