@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use assay_protocol::{AttemptKind, LargePiece, Report};
+use assay_protocol::{AttemptKind, Inventory, LargePiece, Report};
 use assay_sim::{
     Behaviour, Sim,
     days::{Day, Situation},
+    profile::tidewater_job,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -99,4 +100,58 @@ fn a_few_mappers_that_call_a_reducer_large_send_nothing_to_a_notary() {
     let by_notaries =
         grid.assigned().iter().filter(|it| it.kind == AttemptKind::Adjudicate && it.task.stage < 3);
     assert!(told > 0 && by_notaries.count() == 0);
+}
+
+/// The time of a job whose mappers take a minute. One worker withholds, and from the end of the mapping it does `trick` again and again.
+fn time_with_long_mappers(trick: impl Fn(&mut Sim, usize)) -> Duration {
+    let day = Day::calm(16, 1e8);
+    let (mut grid, hostile) = grid_with(&day, 1, Behaviour::Withholds);
+    let job = grid.submit(tidewater_job(1e8, 16, 32, 32).with_tasks_of(60, 0..1));
+    assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed == 16));
+    while !grid.is_right(job) {
+        assert!(grid.now() < HOUR);
+        trick(&mut grid, hostile[0]);
+    }
+    grid.now()
+}
+
+#[test]
+fn a_withholder_cannot_cancel_its_outputs_restoration_by_being_away_for_a_moment() {
+    let steady = time_with_long_mappers(|grid, _| grid.step());
+    let hang_up = |grid: &mut Sim, who, away| {
+        grid.kill(who, false);
+        grid.run_for(away);
+        grid.restart(who);
+    };
+    let leave_out = |grid: &mut Sim, who, away| {
+        grid.send_inventory(who, Inventory { holding: Vec::new(), ..grid.inventory(who) });
+        grid.run_for(away);
+        grid.send_inventory(who, grid.inventory(who));
+    };
+    for (name, trick) in [("hang up", &hang_up as &dyn Fn(&mut Sim, _, _)), ("leave out", &leave_out)] {
+        for (away, here) in [(1, 1), (1, 6), (1, 30), (5, 10), (40, 1), (40, 5), (40, 45), (100, 1)] {
+            let took = time_with_long_mappers(|grid, who| {
+                trick(grid, who, SECOND * away);
+                grid.run_for(SECOND * here);
+            });
+            assert!(
+                took < steady.mul_f64(1.5),
+                "{name} for {away} s in {}: {took:?} against {steady:?}",
+                away + here
+            );
+        }
+    }
+}
+
+#[test]
+fn one_very_fast_line_takes_no_work_from_the_others() {
+    let day = Day::calm(16, 4e8);
+    let [even, uneven] = [1.0, 1000.0].map(|factor| {
+        let (mut grid, _) = grid_with(&day, 0, Behaviour::Honest);
+        grid.add_worker(day.profile.worker.with_links_times(factor), Behaviour::Stalls);
+        let job = grid.submit(day.profile.job.clone());
+        assert!(grid.run_until(HOUR, |grid| grid.is_right(job)));
+        (grid.now(), grid.totals().bytes_from_notaries as f64)
+    });
+    assert!(uneven.0 < even.0.mul_f64(1.25) && uneven.1 < 1.25 * even.1, "{uneven:?} against {even:?}");
 }

@@ -11,7 +11,7 @@ use rand::{Rng, RngExt};
 use crate::{
     params::FORGETTINGS_MAX,
     policy::{claims, passes, redo::outputs, retry},
-    state::State,
+    state::{AttemptState, State},
     step::{attempts, early, prefetch},
 };
 
@@ -101,7 +101,13 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
             state.fleet.update(runner, |notary| notary.has_deleted = false);
             state.send(vec![runner], ToRunner::TakeInventory);
         }
-        lost.into_iter().for_each(|(job, task)| state.remove_holder(job, task, runner));
+        for (job, task) in lost {
+            state.remove_holder(job, task, runner);
+            // It would otherwise be the first choice for making the output again.
+            if state.fleet.get(runner).is_some_and(|it| !it.is_notary()) {
+                state.avoid(job, task, runner);
+            }
+        }
     }
     believed
         .into_iter()
@@ -116,7 +122,11 @@ fn note_claim(state: &mut State, job: &Job, task: TaskId, worker: NodeId) {
     if state.task(job.id, task).absence.is_away() {
         state.are_leavers_gone.push(state.fleet.get(worker).and_then(|it| it.account), false);
     }
+    // A restoration that is well under way goes on. A withholder would otherwise come back just before each one ends.
+    let is_far_on = |it: &AttemptState| it.kind == AttemptKind::Restore && now > it.started + unnoticed;
+    let is_nearly_restored = state.attempts_at(job.id, task).any(is_far_on);
     let soft = state.task_mut(job.id, task);
+    soft.wants_copy |= is_nearly_restored;
     soft.absence.end(now, patience, unnoticed);
     soft.strangers_believed += u8::from(!claims::is_signer(job, task, worker));
     if job.feeds_a_shuffle(task.stage) {

@@ -100,8 +100,9 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     }
     // Cheap work resumes at once after a takeover. Work that moves many bytes may be under way on a runner yet to return.
     let is_costly = kind == AttemptKind::Restore || SlotPool::of(job, id, kind) == SlotPool::Wide;
-    let must_wait = state.now < state.task(job.id, id).retry_at
-        || kind == AttemptKind::Restore && state.now < state.task(job.id, id).absence.awaited_until
+    let soft = state.task(job.id, id);
+    let must_wait = state.now < soft.retry_at
+        || kind == AttemptKind::Restore && !soft.wants_copy && state.now < soft.absence.awaited_until
         || is_costly && state.is_expecting_runners()
         || seals::awaits_diagnosis(state, job, id, kind)
         || seals::awaits_copy_of_input(state, job, id, kind)

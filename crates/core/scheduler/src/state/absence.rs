@@ -28,7 +28,7 @@ impl Absence {
 
     /// Its last holder has left.
     pub fn begin(&mut self, at: Duration) {
-        self.left_at = Some(at);
+        self.left_at.get_or_insert(at);
     }
 
     /// A holder is back. That costs the time away, up to `most`, and the time for which it could now withhold `unnoticed`.

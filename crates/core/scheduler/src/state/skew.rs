@@ -1,38 +1,42 @@
 //! Which of a shuffle's reducers are far larger than the others, by the word of most of its mappers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use assay_ledger::AccountId;
 use assay_protocol::LargePiece;
 
-use crate::params::SAMPLES;
-
-/// The latest report of each account, and their medians. As in [`RecentMedian`](super::meter::RecentMedian), an account has one vote.
+/// What each account has said, and the medians. Every account that has run a mapper keeps its one vote, so nobody gains by
+/// being the first or the last to answer.
 #[derive(Default)]
 pub(crate) struct Skew {
-    reports: VecDeque<(Option<AccountId>, Vec<LargePiece>)>,
+    /// Each account's latest report of large pieces. A mapper without any says nothing of the other parts of the input.
+    reports: BTreeMap<Option<AccountId>, BTreeMap<u32, u32>>,
+    /// The same by reducer, in rising order.
+    votes: BTreeMap<u32, Vec<u32>>,
     times: BTreeMap<u32, u32>,
 }
 
 impl Skew {
     /// Takes in what one mapper has said, which is mostly nothing. A piece is large once `quorum` accounts, and most, say so.
     pub fn push(&mut self, account: Option<AccountId>, pieces: Vec<LargePiece>, quorum: usize) {
-        self.reports.retain(|(from, _)| *from != account);
-        if self.reports.len() == SAMPLES {
-            self.reports.pop_front();
-        }
-        self.reports.push_back((account, pieces));
-        let mut votes = BTreeMap::<u32, Vec<u32>>::new();
-        for (_, pieces) in &self.reports {
-            let once_each: BTreeMap<_, _> = pieces.iter().map(|it| (it.index, it.times)).collect();
-            once_each.into_iter().for_each(|(index, times)| votes.entry(index).or_default().push(times));
+        let report = self.reports.entry(account).or_default();
+        if !pieces.is_empty() {
+            let earlier = std::mem::replace(report, pieces.iter().map(|it| (it.index, it.times)).collect());
+            for (index, times) in earlier {
+                let votes = self.votes.entry(index).or_default();
+                votes.remove(votes.partition_point(|&it| it < times));
+            }
+            for (&index, &times) in &*report {
+                let votes = self.votes.entry(index).or_default();
+                votes.insert(votes.partition_point(|&it| it < times), times);
+            }
+            self.votes.retain(|_, votes| !votes.is_empty());
         }
         let needed = quorum.max(self.reports.len() / 2 + 1);
-        let agreed = |(index, mut times): (u32, Vec<u32>)| {
-            times.sort();
+        let agreed = |(&index, times): (&u32, &Vec<u32>)| {
             Some((index, times[times.len().checked_sub(needed)?].max(1)))
         };
-        self.times = votes.into_iter().filter_map(agreed).collect();
+        self.times = self.votes.iter().filter_map(agreed).collect();
     }
 
     /// How many times the mean a reducer's input is, if that is large, and otherwise 1.
@@ -64,5 +68,14 @@ mod tests {
         assert_eq!([say(0, &[900; 8]), say(1, &[900]), say(1, &[900]), say(2, &[]), say(3, &[])], [1; 5]);
         assert_eq!([say(4, &[10]), say(5, &[12]), say(6, &[])], [10, 10, 10]);
         assert_eq!(say(7, &[]), 1);
+    }
+
+    #[test]
+    fn a_minority_that_answers_last_makes_no_reducer_large() {
+        let mut skew = Skew::default();
+        (0..100).for_each(|account| skew.push(Some(AccountId(account)), Vec::new(), 5));
+        let large = vec![LargePiece { index: 7, times: 900 }];
+        (100..140).for_each(|account| skew.push(Some(AccountId(account)), large.clone(), 5));
+        assert_eq!(skew.times(7), 1);
     }
 }

@@ -65,7 +65,7 @@ fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
         };
         state.task_mut(job.id, task).absence.begin(left_at);
         state.are_leavers_gone.push(account, true);
-        if may_be_rebooting && !state.task(job.id, task).wants_copy && outputs::may_return(state, job, task) {
+        if may_be_rebooting && outputs::may_return(state, job, task) {
             let patience = outputs::patience(state, job, task.stage);
             state.task_mut(job.id, task).absence.awaited_until = left_at + patience;
         }

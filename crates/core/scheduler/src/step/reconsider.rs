@@ -93,13 +93,18 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
 fn refresh_availability(state: &mut State, job: &Job, id: TaskId) {
     let task = job.task(id);
     let root = task.root().filter(|_| task.is_readable());
-    let is_held = root.is_some() && task.seal != SealState::Broken && state.holders(job, id).next().is_some();
+    let is_usable = root.is_some() && task.seal != SealState::Broken;
+    let is_held = is_usable && state.holders(job, id).next().is_some();
     let (available, root) =
         (is_held && audits::may_be_announced(job, id), root.filter(|_| audits::may_be_announced(job, id)));
-    let stage = state.stage_mut(job.id, id.stage);
+    let (now, stage) = (state.now, state.stage_mut(job.id, id.stage));
     let soft = &mut stage.tasks[id.index as usize];
-    soft.is_held = is_held;
-    soft.wants_copy &= is_held;
+    // However its last holder let go of it, a return must not cancel a copy that was due, or about to be.
+    if std::mem::replace(&mut soft.is_held, is_held) && !is_held {
+        soft.absence.begin(now);
+        soft.wants_copy |= !soft.slow_for.is_zero();
+    }
+    soft.wants_copy &= is_usable;
     if std::mem::take(&mut soft.holders_changed) | (std::mem::replace(&mut soft.announced, root) != root) {
         stage.changed.insert(id.index);
         stage.sources = None;

@@ -175,7 +175,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
 fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) {
     let attempt = &state.attempts[&id];
     let AttemptState { task, kind, runner, .. } = *attempt;
-    if idle_lines::is_misplaced(state, job, attempt) {
+    if idle_lines::is_misplaced(state, job, attempt) && !backstop::is_rescuer(state, attempt) {
         state.end_attempt(id);
         let soft = state.task_mut(job.id, task);
         soft.is_redealt = true;

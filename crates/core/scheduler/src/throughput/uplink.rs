@@ -110,6 +110,7 @@ pub(crate) struct FleetUplinks {
     /// attackers with very fast lines would be given the whole of a shuffle. This way, 2% of hostile workers get at
     /// most 6% of it.
     pub fast_rate: f64,
+    /// What they carry together, as far as their shares of a job can use it. So one very fast line makes no other seem superfluous.
     pub total_rate: f64,
     /// What the notaries' links carry together.
     pub notary_rate: f64,
