@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
+from typing import Any
 
 from tqdm.auto import tqdm
 
@@ -84,6 +85,14 @@ class Job(Searchable):
     def status(self):
         """The job's status now, as `assay job status --json` prints it."""
         return self.grid._run("job", "status", self.id)
+
+    def explain(self) -> dict[str, Any]:
+        """What the job waits for, as `assay job explain --json` prints it."""
+        return self.grid._run("job", "explain", self.id)
+
+    def profile(self, tasks: bool = False) -> dict[str, Any]:
+        """Where its time went, as `assay job profile --json` prints it. With `tasks`, it has every finished task's times."""
+        return self.grid._run("job", "profile", *flags(tasks=tasks or None), self.id)
 
     @property
     def root(self):

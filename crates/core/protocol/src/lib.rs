@@ -24,6 +24,7 @@ mod session;
 mod skew;
 pub mod stamp;
 mod storage;
+mod time_spent;
 mod version;
 
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
@@ -52,6 +53,7 @@ pub use session::{
 };
 pub use skew::LargePiece;
 pub use storage::{Copies, DISK_BLOCK_BYTES, Needed, StorageState, in_whole_blocks};
+pub use time_spent::TimeSpent;
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,
     RELEASE, Versions,

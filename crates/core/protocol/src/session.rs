@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Assignment, AttemptError, AttemptId, Build, FetchCapability, Finding, Incompatible, LargePiece,
-    Peer, Prefetch, Progress, Roster, Source,
+    Peer, Prefetch, Progress, Roster, Source, TimeSpent,
 };
 
 /// A message from a runner on its session.
@@ -194,6 +194,13 @@ pub enum Report {
         attempt: AttemptId,
         /// At most [`LargePiece::REPORTED_MAX`].
         pieces: Vec<LargePiece>,
+    },
+    /// Where an attempt's time went. Its outcome follows. This is only shown to people.
+    Spent {
+        /// The attempt.
+        attempt: AttemptId,
+        /// Its times.
+        time: TimeSpent,
     },
 }
 

@@ -176,18 +176,13 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
     if state.now != state.last_tick || state.is_expecting_runners() {
         return;
     }
-    let (now, mut cores) = (state.now, None);
+    let now = state.now;
     for job in state.active_jobs(ledger) {
         if !job.is_open() && state.jobs[&job.id].forecaster.is_due(now) {
-            let workload = ResourceNeeds::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
+            let workload = ResourceNeeds::of(state, job);
             state.job_mut(job.id).forecaster.observe(now, workload);
         }
     }
-}
-
-fn working_cores(state: &State) -> u64 {
-    let workers = state.fleet.iter().filter(|runner| !runner.is_notary() && runner.takes_work());
-    workers.map(|worker| u64::from(worker.credible_cores())).sum()
 }
 
 impl JobActivity {

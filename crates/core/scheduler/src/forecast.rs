@@ -13,14 +13,16 @@
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
 
+mod busy;
 mod workload;
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+use self::workload::ResourceItem;
 pub(crate) use self::workload::ResourceNeeds;
-use self::workload::{Resource, ResourceItem};
+pub use self::{busy::Busy, workload::Resource};
 
 /// How often a job is measured.
 const PERIOD: Duration = Duration::from_millis(250);
@@ -41,6 +43,8 @@ pub struct Forecast {
     pub eta_s: Option<u64>,
     /// The bytes that have been delivered so far, not counting repeats.
     pub bytes_moved: u64,
+    /// What it has had of each resource.
+    pub busy: Busy,
 }
 
 /// Turns the successive measurements of one job into forecasts.
@@ -53,6 +57,8 @@ pub(crate) struct Forecaster {
     /// The highest rate seen on each resource, which corrects a capacity that the scheduler has too low.
     peak_rates: [f64; Resource::ALL.len()],
     latest: Option<Forecast>,
+    /// The measurement on which that rests, and its time.
+    previous: Option<(Duration, ResourceNeeds)>,
 }
 
 /// A job's use of one resource. Times are at its full capacity.
@@ -91,11 +97,32 @@ impl Forecaster {
             work_done_percent: work_done_percent(&usages),
             eta_s: eta_s(&usages, workload.slowest_line_s, workload.tail_s + chance * workload.repair_s),
             bytes_moved: workload.bytes_moved as u64,
+            busy: self.busy(now, &workload),
         });
+        self.previous = Some((now, workload.clone()));
         if self.history.back().is_none_or(|(at, _)| *at + window / SAMPLES_PER_WINDOW <= now) {
             self.history.push_back((now, workload));
         }
         self.next_due = now + PERIOD;
+    }
+
+    fn busy(&self, now: Duration, workload: &ResourceNeeds) -> Busy {
+        let mut busy = self.latest.unwrap_or_default().busy;
+        let Some((at, then)) = &self.previous else { return busy };
+        busy.watched += now - *at;
+        for resource in Resource::ALL {
+            let items = workload.items(resource);
+            let work = match resource {
+                Resource::NotaryCores => workload.notary_cpu_s - then.notary_cpu_s,
+                _ => done(items, items) - done(items, then.items(resource)),
+            };
+            // A notary's link is taken to be as wide outwards as inwards.
+            let rated =
+                if resource == Resource::NotariesOutbound { Resource::NotariesInbound } else { resource };
+            let capacity = workload.capacity(rated).max(self.peak_rates[resource as usize]);
+            busy.add(resource, if capacity > 0.0 { work / capacity } else { 0.0 });
+        }
+        busy
     }
 
     /// `None` if the resource's capacity is not known yet.
@@ -106,10 +133,7 @@ impl Forecaster {
         workload: &ResourceNeeds,
     ) -> Option<ResourceUsage> {
         let items = workload.items(resource);
-        // Earlier progress is valued at today's sizes, so that a better estimate of a size is not taken for progress.
-        let done = |then: &[ResourceItem]| -> f64 {
-            items.iter().zip(then).map(|(now, then)| now.size * then.share_done).sum()
-        };
+        let done = |then| done(items, then);
         let earlier = self.history.front().filter(|(at, _)| *at + WINDOW_MIN <= now);
         let rate = earlier
             .map_or(0.0, |(at, then)| (done(items) - done(then.items(resource))) / (now - *at).as_secs_f64());
@@ -126,6 +150,11 @@ impl Forecaster {
             peak_utilization: *peak_rate / capacity,
         })
     }
+}
+
+/// What was done `then`. It is valued at the sizes of `now`, so that a better estimate of a size is not taken for progress.
+fn done(now: &[ResourceItem], then: &[ResourceItem]) -> f64 {
+    now.iter().zip(then).map(|(now, then)| now.size * then.share_done).sum()
 }
 
 fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
@@ -164,7 +193,7 @@ mod tests {
     fn forecast_after(seconds: u64, sent: impl Fn(f64) -> f64) -> Forecast {
         let mut forecaster = Forecaster::default();
         for second in 0..=seconds {
-            let mut workload = ResourceNeeds::with_capacities([20.0, 0.0, 0.0, 0.0]);
+            let mut workload = ResourceNeeds::with_capacities([20.0, 0.0, 0.0, 0.0, 0.0]);
             workload.add(Resource::WorkerUplinks, 1000.0, sent(second as f64) / 1000.0, 0.0);
             forecaster.observe(Duration::from_secs(second), workload);
             assert!(forecaster.history.len() <= 2 * SAMPLES_PER_WINDOW as usize);

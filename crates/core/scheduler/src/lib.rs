@@ -24,7 +24,7 @@
 //! `backstop` guards against all of these being fooled. It gives every wait a deadline that no worker can move, and is
 //! all that has to be right for a job to end.
 //!
-//! `activity` and `forecast` stand apart: they only report to people, and no decision reads them.
+//! `activity`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
 
 #![warn(missing_docs)]
 
@@ -37,6 +37,7 @@ mod params;
 mod policy;
 mod state;
 mod step;
+mod stopwatch;
 mod throughput;
 
 use std::time::Duration;
@@ -47,12 +48,13 @@ pub use activity::{
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};
-pub use forecast::Forecast;
+pub use forecast::{Busy, Forecast, Resource};
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
 pub use params::ACTIVE_JOBS_MAX;
 use rand::{SeedableRng, rngs::StdRng};
 use state::State;
 pub use state::{Awaited, WaitReason};
+pub use stopwatch::{Lap, Laps};
 
 /// The scheduler of one leader's term.
 pub struct Scheduler {
@@ -111,6 +113,11 @@ impl Scheduler {
     /// How many attempts the backstop has added since the last call, because nothing else had ended a wait in time.
     pub fn take_rescues(&mut self) -> u32 {
         std::mem::take(&mut self.state.rescues)
+    }
+
+    /// The parts of tasks' lives that have ended since the last call.
+    pub fn take_laps(&mut self) -> Laps {
+        std::mem::take(&mut self.state.laps)
     }
 
     /// Says how long the latest step took. If it reviewed the whole grid, the next review waits three times as long. Reviews

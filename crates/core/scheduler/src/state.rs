@@ -49,7 +49,7 @@ pub(crate) use self::{
 };
 pub use self::{admission::WaitReason, waits::Awaited};
 use crate::{
-    Effect, ProposalId, TermStart,
+    Effect, Laps, ProposalId, TermStart,
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
     throughput::Throughput,
 };
@@ -96,6 +96,8 @@ pub(crate) struct State {
     pub forwarded_bytes: u64,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
+    /// Likewise, for `job profile`.
+    pub laps: Laps,
     /// When the waits and the accounts are next noted for this leader's successor.
     pub note_waits_at: Duration,
     pub note_accounts_at: Duration,
@@ -132,6 +134,7 @@ impl State {
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
             rescues: 0,
+            laps: Vec::new(),
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,
             last_tick: Duration::ZERO,

@@ -1,17 +1,20 @@
 //! A job's state in plain sentences, with the figures behind them.
 
 use assay_commitment::NodeId;
-use assay_dataflow::ProofTerms;
+use assay_dataflow::{JobId, ProofTerms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Ancestor, RemainingRisk};
+use crate::{Ancestor, Limit, RemainingRisk};
 
 /// Why a job is not final yet, and what lies have cost it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// The job's state in one sentence.
     pub headline: String,
+    /// Why the scheduler gives it no new work, if it does not.
+    #[serde(default)]
+    pub held_back: Option<HeldBack>,
     /// Each thing that still stands between the job and its finalization.
     pub waiting_for: Vec<String>,
     /// One entry for each conviction that affected this job.
@@ -23,6 +26,16 @@ pub struct Explanation {
     pub ancestors: Vec<Ancestor>,
     /// The chance that its result is wrong once it is finalized, by a fault in it or in them.
     pub risk: RemainingRisk,
+}
+
+/// Why a job is not admitted to the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldBack {
+    /// What it waits for: `turn`, `workers_disks`, `notaries_scratch` or `store_room`.
+    pub reason: Limit,
+    /// The job that has the turn, if that is the reason and the job is known.
+    #[schema(value_type = Option<String>)]
+    pub behind: Option<JobId>,
 }
 
 /// What one conviction cost this job.

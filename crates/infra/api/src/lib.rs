@@ -16,6 +16,7 @@ mod grid;
 pub mod lookup;
 pub mod notary;
 mod problem;
+mod profile;
 mod public;
 mod publication;
 mod receipt;
@@ -33,12 +34,15 @@ pub use admin::{
 };
 pub use dataset::{Dataset, DatasetContents, NO_ROOM, ROOM_TAKEN, Room, RoomWait};
 pub use edit::{EDIT_HEADER, EditTag, Edits, NewProject};
-pub use explain::{Explanation, StageTaint, Taint};
+pub use explain::{Explanation, HeldBack, StageTaint, Taint};
 pub use grid::{
     Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,
     NodeState, OnlineWorker, REVISION_HEADER, REVISION_ID_HEADER, StoreHealth, VOTES_ONLY_HEADER,
 };
 pub use problem::{Cause, Problem};
+pub use profile::{
+    JobProfile, Limit, Period, ProfileQuery, ResourceUse, Roofline, StageProfile, TaskProfile, TaskTimes,
+};
 pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,
     RankedAccount, RankedTeam, RequestSecret, RequestStatus,

@@ -14,6 +14,7 @@ mod machine;
 mod merge;
 mod output;
 mod pipeline;
+mod profile;
 mod publish;
 mod query;
 mod result;

@@ -1,6 +1,7 @@
 //! The coordinators' API, a method for each route.
 
 mod datasets;
+mod profile;
 
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 

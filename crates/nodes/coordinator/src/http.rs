@@ -56,7 +56,7 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::published::PublishedResults;
-pub(crate) use self::{auth::has_known_token, dashboard::History};
+pub(crate) use self::{auth::has_known_token, dashboard::record_timelines};
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,
@@ -80,12 +80,7 @@ type JsonReply<T> = Result<Json<T>, Problem>;
 )]
 struct Document;
 
-pub(crate) fn router(
-    shared: Arc<Shared>,
-    gateway: Arc<Gateway>,
-    public: PublicCache,
-    history: History,
-) -> Router {
+pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>, public: PublicCache) -> Router {
     let (router, document) = routes();
     let router = router
         .route("/v1/openapi.json", get(Json(document)))
@@ -98,7 +93,7 @@ pub(crate) fn router(
         router.layer(from_fn_with_state((shared.clone(), Default::default()), bodies::limit_replies));
     let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
     let router = router.layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
-    let router = router.layer(Extension(gateway)).layer(Extension(public)).layer(Extension(history));
+    let router = router.layer(Extension(gateway)).layer(Extension(public));
     let router = router.layer(Extension(Arc::new(PublishedResults::new(shared.clone()))));
     rate_limited(router.merge(scrape::router(shared.clone())), shared)
 }
@@ -131,6 +126,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(datasets::show, datasets::delete))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::explanation))
+        .routes(routes!(dashboard::profile))
         .routes(routes!(jobs::receipt))
         .routes(routes!(jobs::download))
         .routes(routes!(publication::publish, publication::unpublish))

@@ -64,7 +64,6 @@ pub use crate::{
 };
 use crate::{
     gateway::Gateway,
-    http::History,
     link::LeaderInbox,
     ports::{PortThreads, Ports, Routers},
     public_cache::PublicCache,
@@ -114,6 +113,7 @@ impl Coordinator {
             view,
             metrics,
             notary_alerts: Default::default(),
+            timelines: Default::default(),
             input_questions: Default::default(),
         });
 
@@ -124,11 +124,11 @@ impl Coordinator {
         let roster = shared.config.roster.clone();
         let link_routes = Router::new().route(link::PATH, link_route).merge(rotation::routes(shared.clone()));
         let link_routes = only_for(move |key| roster.is_coordinator(key), link_routes);
-        let (public, history) = (PublicCache::default(), History::default());
+        let public = PublicCache::default();
         let routers = Routers {
             coordinators: raft_routes.merge(link_routes),
             runners: session_routes.merge(ask::routes(shared.clone(), public.clone())),
-            clients: http::router(shared.clone(), gateway.clone(), public, history.clone()),
+            clients: http::router(shared.clone(), gateway.clone(), public),
         };
         let threads = ports.serve(&shared, routers, &mut parts)?;
         parts.spawn_on(sessions, threads.runners());
@@ -136,7 +136,7 @@ impl Coordinator {
         parts.spawn(ballast::keep(shared.config.dir.clone()));
         parts.spawn(backup::take_part(shared.clone()));
         parts.spawn(log_health(shared.clone()));
-        parts.spawn(history.record(shared.clone()));
+        parts.spawn(http::record_timelines(shared.clone()));
         parts.spawn(rotation::record(shared.clone()));
         parts.spawn(leader::run(shared.clone(), links, inbox.clone()));
         parts.spawn(gateway.follow(inbox));

@@ -3,18 +3,19 @@
 use std::{
     collections::BTreeMap,
     ops::Deref,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use assay_api::Fleet;
 use assay_commitment::NodeId;
+use assay_dashboard::Timelines;
 use assay_dataflow::JobId;
 use assay_ledger::{Change, Command, Ledger, Outcome, Snapshot, UnixTime};
 use assay_program::Catalog;
 use assay_protocol::Build;
 use assay_raft::{Replica, StateMachine};
-use assay_scheduler::JobActivity;
+use assay_scheduler::{JobActivity, Laps};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -40,6 +41,8 @@ pub(crate) struct Shared {
     pub replica: Replica<Replicated>,
     /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
+    /// What those summaries have said of each job.
+    pub timelines: Mutex<Timelines>,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
     pub input_questions: crate::input_questions::InputQuestions,
@@ -51,7 +54,12 @@ impl Shared {
     }
 
     pub fn set_view(&self, view: Arc<View>) {
+        self.timelines().note_laps(&view.laps);
         self.view.send_replace(view);
+    }
+
+    pub fn timelines(&self) -> MutexGuard<'_, Timelines> {
+        self.timelines.lock().expect("its users do not panic")
     }
 }
 
@@ -62,6 +70,8 @@ pub(crate) struct View {
     /// The attempts under way for each running job.
     pub running: BTreeMap<JobId, u64>,
     pub jobs: BTreeMap<JobId, JobActivity>,
+    /// The times of the tasks that have got further since the last summary.
+    pub laps: Laps,
     /// The member ids of the coordinators that have a link to the leader.
     pub gateways: Vec<usize>,
     /// The notaries that are online.

@@ -8,11 +8,14 @@
 
 mod conviction;
 mod job;
+mod limits;
 mod overview;
 mod page;
+mod task_times;
 mod timeline;
 
 pub use job::JobView;
+pub use limits::limit_of_wait;
 pub use overview::Overview;
 pub use page::page;
 pub use timeline::{Timeline, Timelines};

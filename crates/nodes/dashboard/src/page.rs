@@ -13,6 +13,7 @@ const FILES: &[(&str, &str)] = &[
     ("/dashboard/grid.js", include_str!("../web/grid.js")),
     ("/dashboard/job.js", include_str!("../web/job.js")),
     ("/dashboard/timeline.js", include_str!("../web/timeline.js")),
+    ("/dashboard/profile.js", include_str!("../web/profile.js")),
     ("/dashboard/taint.js", include_str!("../web/taint.js")),
     ("/dashboard/result.js", include_str!("../web/result.js")),
 ];

@@ -4,6 +4,7 @@ import { Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
 import { convictions, fleet, jobs, leaders, nodes, store } from "./grid.js";
 import { heading, stages, welcome } from "./job.js";
+import { profile } from "./profile.js";
 import { loadResult, receipt, spectrum } from "./result.js";
 import { taint } from "./taint.js";
 import { timeline } from "./timeline.js";
@@ -45,6 +46,7 @@ async function drawJob(id) {
   const result = loadResult(job, () => wake());
   show("spectrum", spectrum(job, result, width));
   show("receipt", receipt(result));
+  show("profile", profile(await get(`/v1/jobs/${id}/profile`)));
 }
 
 function signIn(needed, refusal = "") {

@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     io,
     panic::AssertUnwindSafe,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use assay_dataflow::TaskId;
 use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
     Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, LargePiece, PieceRange,
-    Report, TableAck, TableLocation,
+    Report, TableAck, TableLocation, TimeSpent,
 };
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -50,6 +50,7 @@ pub struct Attempt {
     attachment_cache: OnceLock<Arc<InputCache>>,
     /// The roots of the outputs that fetched ones may take the place of.
     superseded: BTreeMap<TaskId, Root>,
+    spent: Arc<Mutex<TimeSpent>>,
 }
 
 /// A task's inputs, in their producers' order.
@@ -95,6 +96,7 @@ impl Attempt {
                 .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
             attachment_cache: OnceLock::new(),
             superseded: BTreeMap::new(),
+            spent: Arc::default(),
             assignment: Arc::new(assignment),
             capability,
             node,
@@ -123,6 +125,10 @@ impl Attempt {
             },
             None => report,
         };
+        let time = *self.spent.lock().unwrap();
+        if time.is_worth_reporting() {
+            self.node.report(Report::Spent { attempt, time });
+        }
         self.node.attempt_table.finish(attempt, report);
     }
 
@@ -170,12 +176,10 @@ impl Attempt {
     /// Fetches the inputs, runs the kernel and signs the outcome. This is the whole of a worker's produce, audit or
     /// restore.
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
-        let began = Instant::now();
         let inputs = self.inputs().await?;
-        let fetched = began.elapsed();
         let outcome = self.run(&inputs).await?;
         let Assignment { task, kind, .. } = *self.assignment;
-        tracing::debug!(?task, ?kind, ?fetched, ran = ?began.elapsed(), "finished an attempt");
+        tracing::debug!(?task, ?kind, spent = ?self.spent.lock().unwrap(), "finished an attempt");
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
     }
 
@@ -201,7 +205,9 @@ impl Attempt {
     pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
+        let began = Instant::now();
         let inputs = Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await?;
+        self.spent.lock().unwrap().fetching += began.elapsed();
         if let Some(pipeline) = sources.final_pipeline() {
             Arc::make_mut(assignment).pipeline = pipeline.clone();
         }
@@ -273,6 +279,7 @@ impl Attempt {
         let budget = pipeline.stage(task.stage).budget.filter(|_| kind.runs_kernel());
         let bounds = Bounds { memory_bytes: budget.map_or(0, |it| it.memory_bytes), time: limits.task_time };
         let (cpu, attachment_cache) = (self.node.cpu.clone(), self.attachment_cache.get().cloned());
+        let spent = self.spent.clone();
         let work = move |program: &dyn Program| {
             // The thread may outlast the attempt.
             let _in_use = attachment_cache;
@@ -280,7 +287,11 @@ impl Attempt {
                 Some(_) => limits.kernels_bytes(),
                 None => limits.built_in_bytes(cpu.held_bytes()),
             };
-            work(program, &Workspace { memory_bytes: bytes.try_into().unwrap_or(usize::MAX), scratch })
+            let began = Instant::now();
+            let result =
+                work(program, &Workspace { memory_bytes: bytes.try_into().unwrap_or(usize::MAX), scratch });
+            spent.lock().unwrap().computing += began.elapsed();
+            result
         };
         self.node.cpu.run_within(bounds, *job, self.priority, program, work).await
     }

@@ -7,7 +7,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Command, Outcome};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX,
-    LargePiece, Report, TableAck, TableLocation, manifest, spot_check_pieces,
+    LargePiece, Report, TableAck, TableLocation, TimeSpent, manifest, spot_check_pieces,
 };
 use rand::seq::index;
 
@@ -36,6 +36,10 @@ impl Sim {
             if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };
         // Tasks share the cores, but none can use more than one.
         let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
+        let time = TimeSpent { computing: Duration::from_secs_f64(seconds), ..TimeSpent::default() };
+        if time.is_worth_reporting() {
+            self.report(who, Report::Spent { attempt: id, time });
+        }
         self.at(
             shared.max(self.now + Duration::from_secs_f64(seconds)),
             SimEvent::Computed { who, attempt: id },

@@ -15,6 +15,7 @@ use crate::{
         eviction::{self, FullDisk},
         probation,
     },
+    stopwatch,
 };
 
 pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, outcome: Option<Outcome>) {
@@ -51,6 +52,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).refusals_by_notaries = 0;
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
+            stopwatch::note_outcome(state, id);
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
             state.fleet.update(runner, |runner| runner.uplink.add_unsent(made));

@@ -29,6 +29,11 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 attempt.fuel = Some(used);
             }
         }
+        Report::Spent { attempt, time } => {
+            if let Some(attempt) = state.attempts.get_mut(&attempt).filter(|it| it.runner == runner) {
+                attempt.spent = time;
+            }
+        }
         Report::LargePieces { attempt, pieces } => {
             if let Some(attempt) = state.attempts.get_mut(&attempt).filter(|it| it.runner == runner) {
                 attempt.large_pieces = pieces;

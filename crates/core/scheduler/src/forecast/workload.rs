@@ -17,8 +17,8 @@ const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
 const LINE_SLOWER_BY_MAX: f64 = 2.0;
 
 /// Something that a job may have to wait for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Resource {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource {
     /// In bytes: every output that is read by a later stage or by a notary.
     WorkerUplinks,
     /// In bytes: the input, on its way to workers.
@@ -27,14 +27,23 @@ pub(super) enum Resource {
     NotariesInbound,
     /// In seconds of one core.
     WorkerCores,
+    /// Likewise. What a job has yet to need of them is not estimated.
+    NotaryCores,
 }
 
 impl Resource {
-    pub const ALL: [Self; 4] =
-        [Self::WorkerUplinks, Self::NotariesOutbound, Self::NotariesInbound, Self::WorkerCores];
+    /// Every resource.
+    pub const ALL: [Self; 5] = [
+        Self::WorkerUplinks,
+        Self::NotariesOutbound,
+        Self::NotariesInbound,
+        Self::WorkerCores,
+        Self::NotaryCores,
+    ];
 }
 
 /// One stage's need of one resource for one purpose, such as fetching its inputs.
+#[derive(Clone)]
 pub(super) struct ResourceItem {
     /// In the resource's unit.
     pub size: f64,
@@ -45,7 +54,7 @@ pub(super) struct ResourceItem {
 }
 
 /// One measurement of a job. Every measurement of the same job has the same items, in the same order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ResourceNeeds {
     items: [Vec<ResourceItem>; Resource::ALL.len()],
     /// What the scheduler believes that each resource can do in a second, or 0 if it has no idea.
@@ -59,13 +68,17 @@ pub(crate) struct ResourceNeeds {
     /// How many workers have left the fleet so far.
     pub(super) departures: u64,
     pub(super) bytes_moved: f64,
+    pub(super) notary_cpu_s: f64,
 }
 
 impl ResourceNeeds {
-    /// Measures a running job on a fleet with this many `cores`.
-    pub fn of(state: &State, job: &Job, cores: u64) -> Self {
+    /// Measures a running job.
+    pub fn of(state: &State, job: &Job) -> Self {
         let links = state.throughput.fleet();
-        let mut workload = Self::with_capacities([links.total_rate, 0.0, links.notary_rate, cores as f64]);
+        let [cores, notary_cores] = [state.cores.workers, state.cores.notaries].map(|it| it as f64);
+        let mut workload =
+            Self::with_capacities([links.usable_rate, 0.0, links.notary_rate, cores, notary_cores]);
+        workload.notary_cpu_s = state.jobs[&job.id].notary_cpu.as_secs_f64();
         (workload.slowest_line_s, workload.departures) = (slowest_line_s(state, job), state.fleet.departures);
         let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
@@ -159,8 +172,11 @@ impl ResourceNeeds {
     fn add_computing(&mut self, stage: &StageProgress) {
         let StageProgress { state, job, stage: at } = *stage;
         let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
-        let all_s =
-            f64::from(plan.tasks) * state.stage(job.id, at).shortest_time.unwrap_or_default().as_secs_f64();
+        let soft = state.stage(job.id, at);
+        // Runners say nothing of tasks that take next to no time.
+        let (computed, runs) = soft.computed;
+        let each = if computed.is_zero() { soft.shortest_time.unwrap_or_default() } else { computed / runs };
+        let all_s = f64::from(plan.tasks) * each.as_secs_f64();
         self.add(Resource::WorkerCores, all_s, stage.share(counts.current), 0.0);
         if let ProofMethod::FullAudit(auditors) = plan.proof_method {
             self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven), 0.0);

@@ -107,7 +107,7 @@ pub(crate) fn is_too_large_for_a_home(state: &State, job: &Job, id: TaskId) -> b
         (0..id.stage).rfind(|&stage| job.feeds_a_shuffle(stage)).expect("only a shuffle makes a task large");
     let shuffle_bytes =
         estimate::output_bytes(state, job, mappers) as f64 * f64::from(job.expected_tasks(mappers));
-    let others_s = shuffle_bytes / fleet.total_rate;
+    let others_s = shuffle_bytes / fleet.usable_rate;
     on_worker_s > SPECULATION_MARGIN * on_notary_s && SPECULATION_MARGIN * on_worker_s > others_s
 }
 

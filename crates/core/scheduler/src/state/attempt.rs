@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, UnixTime};
-use assay_protocol::{AttemptId, AttemptKind, LargePiece};
+use assay_protocol::{AttemptId, AttemptKind, LargePiece, TimeSpent};
 
 use super::{ReadProgress, SlotPool};
 
@@ -53,6 +53,8 @@ pub(crate) struct AttemptState {
     pub is_reported: bool,
     /// The fuel that its runner says it has used.
     pub fuel: Option<Duration>,
+    /// What its runner says of its time. No decision reads it.
+    pub spent: TimeSpent,
     /// What its runner says of its output.
     pub large_pieces: Vec<LargePiece>,
 }

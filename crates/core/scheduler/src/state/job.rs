@@ -13,7 +13,7 @@ use super::{
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
 };
-use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN};
+use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN, stopwatch::Stopwatch};
 
 /// One running job.
 pub(crate) struct JobState {
@@ -54,6 +54,8 @@ pub(crate) struct JobState {
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
     pub forecaster: Forecaster,
+    /// For how long notaries have computed for it.
+    pub notary_cpu: Duration,
 }
 
 /// Who runs a task, unless workers fail at it too often.
@@ -114,6 +116,8 @@ pub(crate) struct StageState {
     pub run_time: RecentMedian<Duration>,
     /// The quickest of them, which is about what the computing alone takes.
     pub shortest_time: Option<Duration>,
+    /// For how long its first runs say that they have computed, and how many they are. No decision reads it.
+    pub computed: (Duration, u32),
     /// When the attempts that finished last were started.
     pub finishers_started: RecentMedian<Duration>,
     pub output_bytes: RecentMedian<u64>,
@@ -209,6 +213,7 @@ pub(crate) struct TaskState {
     pub read_tag: Option<Duration>,
     /// Somebody is to run it, so its inputs must be kept available.
     pub wants_inputs: bool,
+    pub stopwatch: Stopwatch,
 }
 
 impl StageState {
@@ -254,6 +259,7 @@ impl JobState {
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,
             forecaster: Forecaster::default(),
+            notary_cpu: Duration::ZERO,
         }
     }
 

@@ -177,6 +177,7 @@ pub(crate) fn begin(
         lacks_room: false,
         is_reported: false,
         fuel: None,
+        spent: Default::default(),
         large_pieces: Vec::new(),
     };
     let soft = state.job_mut(job.id);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use assay_dataflow::TaskId;
-use assay_ledger::{Command, Job, Ledger, SealState};
+use assay_ledger::{Command, Job, Ledger, OutputStatus, SealState};
 use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::Rng;
@@ -65,6 +65,10 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
             Readiness::Now => {
                 let is_routine = needs::is_routine(state, job, id, kind);
                 tag_read(state, job, id, kind);
+                if job.task(id).status != OutputStatus::Current {
+                    let now = state.now;
+                    state.task_mut(job.id, id).stopwatch.start(now);
+                }
                 state.job_mut(job.id).enqueue(SlotPool::of(job, id, kind), id, kind, is_routine);
             }
             Readiness::Later => _ = state.parked.insert((job.id, id)),

@@ -230,7 +230,7 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
     let mut seen_rates: Vec<_> =
         seen.map(|worker| worker.uplink.rate).chain([typical_rate; UPLINKS_ASSUMED_MAX]).collect();
     let fresh_rate = quantile(&mut seen_rates, 1.0 / 2.0).clamp(TYPICAL_UPLINK_MIN, typical_rate);
-    let total_rate = working().map(|worker| worker.uplink.share_rate().max(TYPICAL_UPLINK_MIN)).sum();
+    let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
     // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
     let credible =
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
@@ -239,6 +239,7 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
         fresh_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
+        usable_rate: working().map(|worker| worker.uplink.share_rate().max(TYPICAL_UPLINK_MIN)).sum(),
         notary_rate: state
             .fleet
             .iter()

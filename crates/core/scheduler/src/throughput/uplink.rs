@@ -110,8 +110,9 @@ pub(crate) struct FleetUplinks {
     /// attackers with very fast lines would be given the whole of a shuffle. This way, 2% of hostile workers get at
     /// most 6% of it.
     pub fast_rate: f64,
-    /// What they carry together, as far as their shares of a job can use it. So one very fast line makes no other seem superfluous.
     pub total_rate: f64,
+    /// What their shares of a job can use of that. So one very fast line makes no other seem superfluous.
+    pub usable_rate: f64,
     /// What the notaries' links carry together.
     pub notary_rate: f64,
     /// The seconds that the whole fleet needs for all that it has yet to send.
@@ -130,6 +131,7 @@ impl Default for FleetUplinks {
             fresh_rate: rate,
             fast_rate: rate,
             total_rate: rate,
+            usable_rate: rate,
             notary_rate: 0.0,
             unsent_s: 0.0,
             typical_load_s: 0.0,

@@ -89,6 +89,14 @@ pub enum Command {
         #[arg(help = JOB)]
         job: String,
     },
+    /// Show where a job's time went, and which resource was the limit when
+    Profile {
+        #[arg(help = JOB)]
+        job: String,
+        /// List every finished task's times, and not only the slowest
+        #[arg(long)]
+        tasks: bool,
+    },
 }
 
 impl Command {
@@ -144,6 +152,11 @@ impl Command {
                 let client = grid.connect()?;
                 let explanation = client.explain(client.resolve(&job).await?).await?;
                 output.print(&explanation, show::explanation(&explanation))
+            }
+            Self::Profile { job, tasks } => {
+                let client = grid.connect()?;
+                let profile = client.profile(client.resolve(&job).await?, tasks).await?;
+                output.print(&profile, super::profile::text(&profile))
             }
         }
     }

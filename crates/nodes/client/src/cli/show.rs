@@ -7,7 +7,7 @@ use std::{
 
 use assay_api::{
     Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Evidence, Explanation, Fleet, FleetReach,
-    InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
+    HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
     PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::{InputSummary, shown_name};
@@ -182,7 +182,17 @@ pub fn explanation(explanation: &Explanation) -> String {
     let stories = explanation.convictions.iter().map(|taint| format!("\n\n{}", taint.story));
     let inherited = (!explanation.ancestors.is_empty())
         .then(|| format!("\n\n{}", risk::rows(&explanation.risk, &explanation.ancestors).trim_end()));
-    [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).chain(inherited).collect()
+    let held_back = explanation.held_back.map(|HeldBack { reason, behind }| {
+        let behind = behind.map_or_else(String::new, |job| format!(", of which {job} has the turn"));
+        format!(" It is held back, and waits for {}{behind}.", reason.describe())
+    });
+    [explanation.headline.clone()]
+        .into_iter()
+        .chain(held_back)
+        .chain(waiting)
+        .chain(stories)
+        .chain(inherited)
+        .collect()
 }
 
 /// Only the parts reach the grid, and an import's summaries pass through the client too.

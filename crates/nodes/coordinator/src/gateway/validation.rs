@@ -88,7 +88,7 @@ pub(crate) fn validate_report(
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Moved(peer) => validate_peer(runner, peer)?,
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
-        Report::Fuel { .. } => {}
+        Report::Fuel { .. } | Report::Spent { .. } => {}
         Report::LargePieces { pieces, .. } => {
             at_most(LargePiece::REPORTED_MAX, pieces.len(), "large pieces")?
         }

@@ -1,12 +1,12 @@
-//! What the dashboard draws. These shapes follow the page, and are no promise to other clients.
+//! What the dashboard draws. But for a job's profile, these shapes follow the page, and are no promise to other clients.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use assay_api::Cause;
-use assay_dashboard::{JobView, Overview, Timelines};
+use assay_api::{Cause, JobProfile, ProfileQuery};
+use assay_dashboard::{JobView, Overview};
 use axum::{
-    Extension, Json,
-    extract::{Path, State},
+    Json,
+    extract::{Path, Query, State},
 };
 use tokio::{sync::Mutex, task::spawn_blocking};
 
@@ -25,33 +25,46 @@ pub async fn overview(State(shared): Api, Reader(ledger): Reader) -> Json<Overvi
 /// Sum up a job for the dashboard: its stages, and what each conviction tainted.
 #[utoipa::path(get, path = "/v1/jobs/{id}/view", tag = "dashboard", params(("id" = String, Path)),
     responses((status = OK, content_type = "application/json")))]
-pub async fn view(
-    State(shared): Api,
-    Extension(history): Extension<History>,
-    Reader(ledger): Reader,
-    Path(id): Path<String>,
-) -> JsonReply<JobView> {
-    let turn = VIEWING.lock().await;
-    let view = spawn_blocking(move || {
-        let _turn = turn;
+pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> JsonReply<JobView> {
+    in_turn(move || {
         let job = find(&ledger, &id)?;
-        let timeline = history.0.lock().expect("its users do not panic").of(job.id);
+        let timeline = shared.timelines().of(job.id);
         Ok(Json(JobView::of(&ledger, job, shared.view().jobs.get(&job.id), timeline)))
-    });
-    view.await.map_err(|stopped| Cause::Unavailable.because(stopped))?
+    })
+    .await
 }
 
-/// Each job's throughput over time, for the charts. Clones share it.
-#[derive(Clone, Default)]
-pub(crate) struct History(Arc<std::sync::Mutex<Timelines>>);
+/// Show where a job's time went: which resource was the limit when, and each task's queueing, fetching, computing and sealing.
+#[utoipa::path(get, path = "/v1/jobs/{id}/profile", tag = "jobs", params(("id" = String, Path), ProfileQuery),
+    responses((status = OK, body = JobProfile)))]
+pub async fn profile(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+    Query(query): Query<ProfileQuery>,
+) -> JsonReply<JobProfile> {
+    in_turn(move || {
+        let job = find(&ledger, &id)?;
+        let timeline = shared.timelines().of(job.id);
+        Ok(Json(timeline.profile(job, unix_time(), query)))
+    })
+    .await
+}
 
-impl History {
-    /// Notes each running job's throughput once a second, for ever.
-    pub async fn record(self, shared: Arc<Shared>) {
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            let (ledger, view) = (shared.replica.peek(Clone::clone), shared.view());
-            self.0.lock().expect("its users do not panic").record(&ledger, &view.jobs, unix_time());
-        }
+async fn in_turn<T: Send + 'static>(work: impl FnOnce() -> JsonReply<T> + Send + 'static) -> JsonReply<T> {
+    let turn = VIEWING.lock().await;
+    let reply = spawn_blocking(move || {
+        let _turn = turn;
+        work()
+    });
+    reply.await.map_err(|stopped| Cause::Unavailable.because(stopped))?
+}
+
+/// Notes each running job's figures whenever the leader reports them, for ever.
+pub(crate) async fn record_timelines(shared: Arc<Shared>) {
+    let mut views = shared.view.subscribe();
+    while views.changed().await.is_ok() {
+        let (ledger, view) = (shared.replica.peek(Clone::clone), shared.view());
+        shared.timelines().record(&ledger, &view.jobs, unix_time());
     }
 }

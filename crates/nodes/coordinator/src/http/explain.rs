@@ -5,13 +5,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use assay_api::{Explanation, RemainingRisk, StageActivity, StageTaint, Taint};
+use assay_api::{Explanation, HeldBack, Limit, RemainingRisk, StageActivity, StageTaint, Taint};
 use assay_commitment::NodeId;
+use assay_dashboard::limit_of_wait;
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
 use assay_scheduler::{
-    ACTIVE_JOBS_MAX, Awaited, JobActivity, LongestWait, Outage, WaitReason, jobs_to_wait_for,
+    ACTIVE_JOBS_MAX, Awaited, JobActivity, LongestWait, Outage, WaitReason, jobs_to_wait_for, waits_for_turn,
 };
 
 use super::report;
@@ -38,7 +39,26 @@ pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
     let ancestors = report::ancestors(ledger, job);
     let risk = RemainingRisk::of(&job.pipeline).inheriting(&ancestors);
-    Explanation { headline, waiting_for, convictions, proof: job.pipeline.proof_terms(), ancestors, risk }
+    let held_back = job.ending.is_none().then(|| held_back(ledger, job, shared)).flatten();
+    Explanation {
+        headline,
+        held_back,
+        waiting_for,
+        convictions,
+        proof: job.pipeline.proof_terms(),
+        ancestors,
+        risk,
+    }
+}
+
+fn held_back(ledger: &Ledger, job: &Job, shared: &Shared) -> Option<HeldBack> {
+    let (reason, behind) = match shared.view().jobs.get(&job.id).and_then(|it| it.waits_for) {
+        _ if job.waits_for_room() => (Limit::StoreRoom, None),
+        Some(WaitReason::Turn { first }) => (Limit::Turn, Some(first)),
+        Some(reason) => (limit_of_wait(reason), None),
+        None => waits_for_turn(ledger, job).then_some((Limit::Turn, None))?,
+    };
+    Some(HeldBack { reason, behind })
 }
 
 fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {

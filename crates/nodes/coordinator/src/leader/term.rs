@@ -183,6 +183,7 @@ impl Term {
             },
             running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
             jobs,
+            laps: self.scheduler.take_laps(),
             builds: self.routes.gateway_builds().chain(notary_builds).collect(),
             rosters: crate::newest_roster::Survey::of(&self.routes.gateway_rosters()),
             gateways: self.routes.gateways().collect(),

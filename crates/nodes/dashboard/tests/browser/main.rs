@@ -4,17 +4,18 @@
 
 mod full_size;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use assay_api::{Cause, ClusterStatus, Explanation, Fleet};
+use assay_api::{Cause, ClusterStatus, Explanation, Fleet, JobProfile};
 use assay_dashboard::{JobView, Overview, Timelines};
-use assay_scheduler::{Forecast, JobActivity, StageActivity};
+use assay_dataflow::TaskId;
+use assay_scheduler::{Busy, Forecast, JobActivity, Lap, Resource, StageActivity};
 use axum::{Json, http::HeaderMap, routing::get};
 use full_size::{JOB, LIAR, NOW};
 use tokio::{net::TcpListener, process::Command};
 
 /// Stands in for a coordinator whose one token is "secret", and returns its address.
-async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
+async fn serve(overview: serde_json::Value, job: serde_json::Value, profile: JobProfile) -> String {
     let cluster = async |headers: HeaderMap| {
         if headers["authorization"] != "Bearer secret" {
             return Err(Cause::Unauthorized.because("no such token"));
@@ -37,6 +38,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
     };
     let explanation = Explanation {
         headline: String::new(),
+        held_back: None,
         waiting_for: vec![LIAR.into()],
         convictions: vec![],
         proof: assay_dataflow::ProofTerms {
@@ -49,8 +51,10 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
     };
     let router = assay_dashboard::page()
         .route("/v1/cluster", get(cluster))
+        .route("/v1/datasets", get(Json([(); 0])))
         .route("/v1/overview", get(Json(overview)))
         .route(&format!("/v1/jobs/{JOB}/view"), get(Json(job)))
+        .route(&format!("/v1/jobs/{JOB}/profile"), get(Json(profile)))
         .route(&format!("/v1/jobs/{JOB}/explanation"), get(Json(explanation)));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -65,20 +69,36 @@ async fn browse(url: &str, flags: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// The overview and the job's view, an hour into the job. The last quarter of the graph stage is running.
-fn views() -> (serde_json::Value, serde_json::Value) {
+/// The overview, and the job's view and profile, an hour into the job. The last quarter of the graph stage is running.
+fn views() -> (serde_json::Value, serde_json::Value, JobProfile) {
     let (ledger, mut timelines) = (full_size::ledger(), Timelines::default());
     let activity_at = |second: u64| {
-        let forecast =
-            Some(Forecast { work_done_percent: 71, eta_s: Some(1500), bytes_moved: second * 2_000_000_000 });
+        // The uplinks are full for half an hour, and then the notaries' link is.
+        let mut busy = Busy::default();
+        busy.watched = Duration::from_secs(second);
+        busy.add(Resource::WorkerUplinks, second.min(1800) as f64);
+        busy.add(Resource::NotariesInbound, 0.8 * second.saturating_sub(1800) as f64);
+        let forecast = Some(Forecast {
+            work_done_percent: 71,
+            eta_s: Some(1500),
+            bytes_moved: second * 2_000_000_000,
+            busy,
+        });
         let mut stages = vec![StageActivity::default(); 4];
         stages[2] = StageActivity { running: 24_000, running_ranges: u128::MAX << 72, ..stages[2] };
         BTreeMap::from([(JOB, JobActivity { forecast, stages, ..JobActivity::default() })])
     };
     (0..3600).for_each(|second| timelines.record(&ledger, &activity_at(second), NOW + second));
+    let ran = |index| Lap::Ran { queueing_ms: 1000, fetching_ms: 100 * index, computing_ms: 9000 };
+    timelines.note_laps(&(0..2000).map(|index| (JOB, TaskId::new(1, index), ran(index))).collect());
     let activities = activity_at(3600);
     let job = JobView::of(&ledger, ledger.job(JOB).unwrap(), activities.get(&JOB), timelines.of(JOB));
-    (serde_json::to_value(Overview::of(&ledger, &activities)).unwrap(), serde_json::to_value(job).unwrap())
+    let profile = timelines.of(JOB).profile(ledger.job(JOB).unwrap(), NOW + 3600, Default::default());
+    (
+        serde_json::to_value(Overview::of(&ledger, &activities)).unwrap(),
+        serde_json::to_value(job).unwrap(),
+        profile,
+    )
 }
 
 /// The widths that the page's pictures were drawn for. Each is scaled from that to the room it has.
@@ -91,10 +111,11 @@ fn picture_widths(page: &str) -> Vec<u32> {
 
 #[tokio::test]
 async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_text() {
-    let (overview, job) = views();
+    let (overview, job, profile) = views();
+    assert!(serde_json::to_string(&profile).unwrap().len() < 3000);
     assert!(overview.to_string().len() + job.to_string().len() < 10_000);
 
-    let url = format!("{}/dashboard#token=secret", serve(overview, job).await);
+    let url = format!("{}/dashboard#token=secret", serve(overview, job, profile).await);
     let screenshot = concat!("--screenshot=", env!("CARGO_TARGET_TMPDIR"), "/dashboard.png");
     let page = browse(&url, &[screenshot]).await;
     for expected in [
@@ -107,6 +128,9 @@ async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_t
         ">~25 min<",
         "24,000 running",
         "2 GB/s now",
+        "2.0 times the roofline, which the volunteers' uplinks set",
+        "the notaries' link, inwards: ",
+        "its slowest, task 1999",
         // The mapper, the 3 reducers whose pieces it changed, and the 197 readers of one of those.
         "201 tasks had to be made again, and 399,799 did not.",
         "&lt;img src=x onerror=alert(1)&gt;",
@@ -128,7 +152,7 @@ async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_t
 
 #[tokio::test]
 async fn a_wrong_token_gets_the_prompt_and_the_reason() {
-    let url = serve(Default::default(), Default::default()).await;
+    let url = serve(Default::default(), Default::default(), Default::default()).await;
     let page = browse(&format!("{url}/dashboard#token=wrong"), &[]).await;
     assert!(page.contains(r#"<form id="sign-in" class="card">"#) && page.contains("no such token"), "{page}");
     assert!(page.contains(r#"<div id="dashboard" hidden="">"#));

@@ -52,7 +52,7 @@ pub(crate) fn relief_bytes(state: &State, job: &Job, id: TaskId) -> Option<f64> 
     }
     // Lines that have not been measured are taken to be no faster than this one.
     let rate = holder.uplink.rate().min(fleet.typical_rate);
-    let evenly_s = fleet.unsent_s * fleet.typical_rate / rate;
+    let evenly_s = fleet.unsent_s * fleet.total_rate / fleet.usable_rate * fleet.typical_rate / rate;
     // The job gains only if all such holders are relieved, which may take the whole input again.
     let input_s = job.input.bytes as f64 / fleet.notary_rate.max(1.0);
     let bytes =
@@ -72,7 +72,7 @@ pub(crate) fn is_misplaced(state: &State, job: &Job, attempt: &AttemptState) -> 
     };
     let fleet = state.throughput.fleet();
     let tasks = f64::from(job.pipeline.stage(attempt.task.stage).tasks);
-    let share = tasks * worker.uplink.rate().max(fleet.typical_rate) / fleet.total_rate;
+    let share = tasks * worker.uplink.rate().max(fleet.typical_rate) / fleet.usable_rate;
     let kept = (LAG_TOLERATED * share.max(1.0)).ceil() as usize;
     let is_ahead =
         |id: &&AttemptId| (state.attempts[id].job, state.attempts[id].pool) == (job.id, SlotPool::Wide);
