@@ -136,7 +136,13 @@ pub struct StageActivity {
 impl FleetActivity {
     pub(crate) fn of(state: &State) -> Self {
         let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
+        let census = state.fleet.census();
         let mut activity = Self {
+            workers: census.working,
+            cores: census.cores,
+            workers_by_reach: census.by_reach,
+            resting: census.resting,
+            on_probation: census.on_probation,
             accounts: state.fleet.eligible_accounts().len() as u32,
             forwarded_bytes: state.forwarded_bytes,
             typical_uplink: state.throughput.fleet().typical_rate as u64,
@@ -145,21 +151,12 @@ impl FleetActivity {
             jobs,
             ..Self::default()
         };
-        for runner in state.fleet.iter() {
-            if runner.is_notary() && runner.suspect_since.is_none() {
-                activity.notary_builds.insert(runner.id(), runner.build.clone());
+        for notary in state.fleet.notaries() {
+            if notary.suspect_since.is_none() {
+                activity.notary_builds.insert(notary.id(), notary.build.clone());
             }
-            activity.cut_off_notaries.extend(runner.is_cut_off().then_some(runner.id()));
-            match (runner.account, runner.takes_work()) {
-                (None, is_here) => activity.notaries += u32::from(is_here),
-                (Some(_), false) => activity.resting += 1,
-                (Some(_), true) => {
-                    activity.workers += 1;
-                    activity.on_probation += u32::from(runner.is_on_probation);
-                    activity.workers_by_reach[runner.peer.reach as usize] += 1;
-                    activity.cores += u64::from(runner.credible_cores());
-                }
-            }
+            activity.cut_off_notaries.extend(notary.is_cut_off().then_some(notary.id()));
+            activity.notaries += u32::from(notary.takes_work());
         }
         for attempt in state.attempts.values().filter(|attempt| attempt.is_making()) {
             let Some(job) = activity.jobs.get_mut(&attempt.job) else { continue };

@@ -129,7 +129,7 @@ impl Scheduler {
         }
     }
 
-    /// Figures for people to watch. It visits every runner, so ask a few times a second rather than at each step.
+    /// Figures for people to watch. It visits every attempt, so ask a few times a second rather than at each step.
     pub fn activity(&self) -> FleetActivity {
         FleetActivity::of(&self.state)
     }

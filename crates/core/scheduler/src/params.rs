@@ -285,9 +285,16 @@ pub const OUTSIZED_AUDITORS: usize = 2;
 
 // Bounds on the leader's own work (`step`, `state::takeover`).
 
-/// A tick visits every attempt, runner and awaited output, so a large grid ticks less often: 100,000 of them every 2 s.
+/// A tick visits every attempt, busy runner and awaited output, so a busy grid ticks less often: 100,000 of them every 2 s.
 pub const TICK_MIN: Duration = millis(40);
 pub const TICK_EACH: Duration = Duration::from_micros(20);
+/// It also visits so many of the other runners, since their limits and assumed rates follow the fleet's medians. Each of
+/// 100,000 idle workers has its turn every 10 s.
+pub const IDLE_REVIEWED_PER_TICK: usize = 512;
+/// So many rankings outlive their jobs. Making one visits the whole fleet, and keeping one costs a little at each change.
+pub const SPARE_RANKINGS_MAX: usize = 2;
+/// A stage's quotas are worked out among the first workers of its ranking that have room for all its tasks, but at least so many.
+pub const APPORTIONED_AMONG_MIN: usize = 4096;
 /// Source updates are spaced by this much for each reader: 2,000 readers get five a second, however much happens.
 pub const UPDATE_GAP_PER_READER: Duration = Duration::from_micros(100);
 /// A full audit leaves a holder for each auditor. Readers need no more than a few to choose from.

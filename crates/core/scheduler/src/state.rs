@@ -3,6 +3,7 @@
 mod absence;
 mod admission;
 mod attempt;
+mod census;
 mod demand;
 mod fleet;
 mod invariants;
@@ -11,6 +12,7 @@ mod meter;
 mod pass;
 mod prefetch;
 mod probation;
+mod quantiles;
 mod ranking;
 mod read_order;
 mod runner;
@@ -35,7 +37,8 @@ pub(crate) use self::{
     admission::{Admission, FleetLoad, JobClass, Lane, Place},
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
-    fleet::{FleetCores, FleetDisks, FleetState, RunnerRank},
+    census::FleetDisks,
+ fleet::{FleetCores, FleetState, RunnerRank},
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample, RecentMedian},
     pass::Pass,
@@ -229,9 +232,8 @@ impl State {
         self.throughput.close_job(id);
         self.prefetches.forget_job(id);
         self.proposed.remove(&ProposalId::Fail(id));
-        // Any runner may have pieces of it, whether or not it holds an output.
-        let everybody = self.fleet.forget_job(id);
-        self.send(everybody, ToRunner::Forget(id));
+        let involved = self.fleet.forget_job(id);
+        self.send(involved, ToRunner::Forget(id));
         // If the next job has ended too, its own event is still to come, and will pass the place on.
         let next = self.submitters.remove(id).filter(|next| !self.jobs.contains_key(next));
         next.and_then(|next| ledger.running_job(next)).into_iter().for_each(|next| self.open_job(next));
@@ -309,6 +311,7 @@ impl State {
 
     pub fn add_holder(&mut self, job: JobId, task: TaskId, runner: NodeId, root: Root, bytes: u64) {
         self.remove_holder(job, task, runner);
+        self.fleet.involve(job, runner);
         self.fleet.update(runner, |runner| runner.hold(job, task, bytes));
         self.stage_mut(job, task.stage).pass.unmade.remove(&task.index);
         let holders = &mut self.task_mut(job, task).holders;

@@ -28,7 +28,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if is_tick {
         cut_off::tick(state, rng);
         early::tick(state, ledger);
-        state.disks = state.fleet.disks();
+        state.disks = state.fleet.census().disks();
         state.cores = state.fleet.cores();
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
@@ -37,8 +37,9 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         }
         passes::tick(state, ledger);
         handover::tick(state, ledger);
-        timing::tick(state, ledger);
-        tick::run(state, ledger);
+        let reviewed = state.fleet.take_for_review();
+        timing::tick(state, ledger, &reviewed);
+        tick::run(state, ledger, reviewed);
         prefetch::tick(state, ledger);
     }
     reconsider::dirty_tasks(state, rng, ledger);

@@ -77,6 +77,7 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
             ended.extend((ended.len() < FORGETTINGS_MAX).then_some(id));
             continue;
         };
+        state.fleet.involve(id, runner);
         let (Some(holder), true) =
             (state.fleet.get(runner), job.pipeline.contains(task) && state.jobs.contains_key(&id))
         else {
@@ -142,6 +143,9 @@ fn take_attempts(
 ) {
     let (mut forgotten, mut ended) = (state.attempts_of(runner), BTreeSet::new());
     for capability in capabilities {
+        if !early::is_to_be_forgotten(state, ledger, capability.job) {
+            state.fleet.involve(capability.job, runner);
+        }
         let is_open =
             forgotten.remove(&capability.attempt) || state.attempts.contains_key(&capability.attempt);
         if !is_open && !adopt(state, ledger, runner, &capability) {

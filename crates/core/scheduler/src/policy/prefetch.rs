@@ -54,7 +54,7 @@ pub(crate) fn total_bytes(names: &[PieceRef]) -> u64 {
 /// longer counts, so workers that stall cannot block the rest.
 pub(crate) fn room(state: &State) -> usize {
     let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + PREFETCH_ACTIVE_FOR);
-    let notaries = state.fleet.iter().filter(|runner| runner.serves(SlotPool::Notary)).count();
+    let notaries = state.fleet.notaries().filter(|runner| runner.serves(SlotPool::Notary)).count();
     (PREFETCHES_PER_NOTARY * notaries).saturating_sub(active.count())
 }
 

@@ -15,7 +15,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::{estimate, eviction, passes, reach, shuffle};
 use crate::{
-    params::{MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
+    params::{APPORTIONED_AMONG_MIN, MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
 };
 
@@ -77,17 +77,24 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
             )
             && (takes_everybody || worker.is_connectable())
     };
-    let able = state.fleet.ranked(job.id, pool).filter(is_able);
-    let workers: Vec<_> = able.map(|worker| Line::of(state, job, stage, worker)).collect();
     let dialled_by = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
     // A reducer that starts before a holder has made all its mappers dials it again.
     let dials = (2 * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
     let at = |level| Apportionment { level, dials };
-    let Some(first) = workers.first() else { return at(f64::INFINITY) };
     let queued = state.stage(job.id, stage).queued;
     let room = |level, line: &Line| f64::from(quota(at(level), line).saturating_sub(line.given));
     // Any of the fastest third may have a task, or attackers could get all of a narrow stage by having the fastest lines.
     let least = (1.001 + dials) / state.throughput.fleet().fast_rate;
+    let (mut workers, mut least_room) = (Vec::new(), 0.0);
+    for worker in state.fleet.ranked(job.id, pool).filter(is_able) {
+        let line = Line::of(state, job, stage, worker);
+        least_room += room(least, &line);
+        workers.push(line);
+        if workers.len() >= APPORTIONED_AMONG_MIN && least_room >= f64::from(queued) {
+            break;
+        }
+    }
+    let Some(first) = workers.first() else { return at(f64::INFINITY) };
     let most = (f64::from(first.given) + f64::from(queued) + 1.0 + dials) / first.rate;
     let level = least_level(least..most, queued, |level| workers.iter().map(|it| room(level, it)).sum());
     // During an upload, time that a line has left unused is gone. If slow lines and newcomers had to catch up, they would get the

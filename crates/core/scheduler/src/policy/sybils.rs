@@ -4,24 +4,23 @@
 //! then be the majority by which all others are measured. So an account starts with about as many as other accounts have,
 //! and earns more with proven work.
 
+use std::collections::BTreeSet;
+
 use assay_commitment::NodeId;
-use assay_ledger::{AccountId, Ledger};
+use assay_ledger::Ledger;
 
 use crate::{
     params::{CORES_MAX, PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
     state::{RunnerState, State},
 };
 
-/// The workers whose `is_over_limit` should change, each with its new value.
-pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
-    let mut sizes: Vec<_> = state.fleet.account_sizes().map(|(_, size)| size).collect();
-    let middle = sizes.len() / 2;
-    let usual = if sizes.is_empty() { 0 } else { *sizes.select_nth_unstable(middle).1 * WORKERS_OVER_MEDIAN };
+/// The workers of the `reviewed` ones' accounts whose `is_over_limit` should change, each with its new value.
+pub(crate) fn changes(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, bool)> {
+    let usual = state.fleet.median_account_size().unwrap_or(0) * WORKERS_OVER_MEDIAN;
+    let accounts: BTreeSet<_> = state.fleet.those(reviewed).filter_map(|worker| worker.account).collect();
     let mut changes = Vec::new();
     let has_excess = |account| state.fleet.of_account(account).any(|worker| worker.is_over_limit);
-    for (account, _) in
-        state.fleet.account_sizes().filter(|&(account, size)| size > usual || has_excess(account))
-    {
+    for account in accounts.into_iter().filter(|&it| state.fleet.account_size(it) > usual || has_excess(it)) {
         // A worker that pauses keeps its place while it holds outputs, or an account could fill one key after another.
         let is_absent = |worker: &RunnerState| {
             !worker.takes_work() && !worker.holds_anything() && worker.attempts.is_empty()
@@ -38,24 +37,20 @@ pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
     changes
 }
 
-/// The workers whose `cores_max` should change, each with its new value. Cores are a worker's own word, and they buy slots
+/// The `reviewed` workers whose `cores_max` should change, each with its new value. Cores are a worker's own word, and they buy slots
 /// and widen the plans of new jobs.
-pub(crate) fn core_limits(state: &State, ledger: &Ledger) -> Vec<(NodeId, u32)> {
-    let most_cores = |&account: &AccountId| state.fleet.of_account(account).map(|worker| worker.cores).max();
-    let mut cores: Vec<_> = state.fleet.eligible_accounts().iter().filter_map(most_cores).collect();
-    let middle = cores.len() / 2;
-    let usual =
-        if cores.is_empty() { 1 } else { *cores.select_nth_unstable(middle).1 } * WORKERS_OVER_MEDIAN as u32;
+pub(crate) fn core_limits(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, u32)> {
+    let usual = state.fleet.median_account_cores().unwrap_or(1) * WORKERS_OVER_MEDIAN as u32;
     let change = |worker: &RunnerState| {
         let account = worker.account?;
         let earned = || {
             let proven_tasks =
                 if worker.is_on_probation { 0 } else { ledger.members().account(account).proven_tasks };
-            proven_tasks / PROVEN_TASKS_PER_WORKER / state.fleet.of_account(account).count() as u64
+            proven_tasks / PROVEN_TASKS_PER_WORKER / state.fleet.account_size(account) as u64
         };
         let cores_max = u64::from(usual) + if worker.cores > usual { earned() } else { 0 };
         let cores_max = cores_max.min(CORES_MAX.into()) as u32;
         (worker.cores.clamp(1, cores_max) != worker.credible_cores()).then_some((worker.id(), cores_max))
     };
-    state.fleet.iter().filter_map(change).collect()
+    state.fleet.those(reviewed).filter_map(change).collect()
 }

@@ -7,6 +7,7 @@ mod audits;
 mod backstop;
 mod claims;
 mod eviction;
+mod idle_fleet;
 mod inflow;
 mod inventory;
 mod needs;

@@ -2,9 +2,13 @@
 //!
 //! Keys and sessions cost nothing, so everything that a worker might want to shed is kept by account: its measured
 //! speed, its probation and its place in the queue. Reconnecting, under the same key or a new one, changes none of them.
+//!
+//! Most of a large fleet is idle, and must cost nothing. So its figures are kept as runners change (`census`), a tick reviews only
+//! those that are busy and a few others in turn, and a job's end concerns only those that had something of it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     sync::Arc,
     time::Duration,
 };
@@ -17,37 +21,43 @@ use assay_protocol::{Build, Peer};
 use super::{
     POOLS, RunnerState, SlotPool,
     attempt::AttemptState,
+    census::{Census, CensusEntry},
     probation::{Blame, Blames, Excuse},
+    quantiles::Quantiles,
     ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
-use crate::params::WORKERS_OVER_MEDIAN;
+use crate::params::{IDLE_REVIEWED_PER_TICK, SPARE_RANKINGS_MAX, WORKERS_OVER_MEDIAN};
 use crate::throughput::{FleetUplinks, UplinkEstimate};
 
 /// Every runner that has a session or is between coordinators, and every account that has had one in this term.
 #[derive(Default)]
 pub(crate) struct FleetState {
     runners: BTreeMap<NodeId, RunnerState>,
-    /// One for each version of a program that a running job uses.
+    notaries: BTreeSet<NodeId>,
+    census: Census,
+    /// The runners that have changed since they were last reviewed, or were busy then.
+    stirred: BTreeSet<NodeId>,
+    /// The last runner that was reviewed because it was its turn.
+    last_in_turn: Option<NodeId>,
+    /// The runners that may have something of each job: an output, an input, its program, or a connection.
+    involved: BTreeMap<JobId, BTreeSet<NodeId>>,
+    /// One for each version of a program that a running job uses, and a few spare ones, in the order of their last use.
     rankings: Vec<RunnerRanking>,
     accounts: BTreeMap<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     eligible_accounts: Vec<AccountId>,
+    /// How many workers each account has that has any, and the most cores that a worker of each eligible one has.
+    account_sizes: Quantiles,
+    account_cores: Quantiles,
     /// The accounts that have blames.
     blamed: BTreeSet<AccountId>,
+    /// When some accounts were last blamed, even if that has been excused.
+    blamed_at: BTreeMap<AccountId, Duration>,
     /// Counts assignments, to record when each runner last got one.
     turns: u64,
     arrivals: u64,
     /// How many workers have left in this term. Home PCs do so all the time, and rented servers never.
     pub departures: u64,
-}
-
-/// The disks of the workers that take work, by their own word.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct FleetDisks {
-    pub workers: u64,
-    pub total_bytes: u64,
-    pub largest_bytes: u64,
-    pub median_bytes: u64,
 }
 
 /// The cores of the runners that take work, as far as they are believed.
@@ -63,8 +73,8 @@ struct AccountState {
     /// The latest measurement of any of its workers.
     uplink: Option<(f64, Duration)>,
     blames: Blames,
-    /// When it was last blamed, even if that has been excused.
-    blamed_at: Option<Duration>,
+    /// The most cores that one of its workers has, if one is willing.
+    cores: Option<u32>,
     turn: [u64; POOLS.len()],
     has_been_sampled: bool,
 }
@@ -90,8 +100,43 @@ impl FleetState {
         self.runners.get(&id)
     }
 
+    /// Every runner. There may be 100,000, so nothing that happens often may go through them all.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &RunnerState> {
         self.runners.values()
+    }
+
+    pub fn notaries(&self) -> impl Iterator<Item = &RunnerState> {
+        self.notaries.iter().map(|id| &self.runners[id])
+    }
+
+    /// Those of these runners that are still here.
+    pub fn those<'a>(&'a self, ids: &'a BTreeSet<NodeId>) -> impl Iterator<Item = &'a RunnerState> {
+        ids.iter().filter_map(|id| self.runners.get(id))
+    }
+
+    pub fn census(&self) -> &Census {
+        &self.census
+    }
+
+    /// The runners that a tick is to look at: all that are busy or have changed, and the next few of the others.
+    pub fn take_for_review(&mut self) -> BTreeSet<NodeId> {
+        let after = self.last_in_turn.map_or(Bound::Unbounded, Bound::Excluded);
+        let in_turn = self.runners.range((after, Bound::Unbounded)).chain(&self.runners).map(|(&id, _)| id);
+        let in_turn: Vec<_> = in_turn.take(IDLE_REVIEWED_PER_TICK.min(self.runners.len())).collect();
+        self.last_in_turn = in_turn.last().copied();
+        let reviewed = self.stirred.iter().copied().chain(in_turn).collect();
+        self.stirred.retain(|id| {
+            self.runners.get_mut(id).is_some_and(|runner| {
+                runner.is_stirred = runner.is_busy();
+                runner.is_stirred
+            })
+        });
+        reviewed
+    }
+
+    /// Notes that a runner has something of a job, and so is to hear of its end.
+    pub fn involve(&mut self, job: JobId, runner: NodeId) {
+        self.involved.entry(job).or_default().insert(runner);
     }
 
     /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
@@ -119,25 +164,10 @@ impl FleetState {
         self.ranking(job).pools[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
     }
 
-    /// It visits every runner.
-    pub fn disks(&self) -> FleetDisks {
-        let workers = self.iter().filter(|runner| runner.serves(SlotPool::Narrow));
-        let mut disks: Vec<_> = workers.map(|worker| worker.disk_bytes).collect();
-        let Some(&largest_bytes) = disks.iter().max() else { return FleetDisks::default() };
-        let count = disks.len();
-        FleetDisks {
-            workers: count as u64,
-            total_bytes: disks.iter().copied().fold(0, u64::saturating_add),
-            largest_bytes,
-            median_bytes: *disks.select_nth_unstable(count / 2).1,
-        }
-    }
-
-    /// It visits every runner.
     pub fn cores(&self) -> FleetCores {
-        let of =
-            |pool| self.iter().filter(|it| it.serves(pool)).map(|it| u64::from(it.credible_cores())).sum();
-        FleetCores { workers: of(SlotPool::Narrow), notaries: of(SlotPool::Notary) }
+        let notaries = self.notaries().filter(|it| it.serves(SlotPool::Notary));
+        let notaries = notaries.map(|it| u64::from(it.credible_cores())).sum();
+        FleetCores { workers: self.census.serving_cores, notaries }
     }
 
     /// How many workers have the job's program and take work.
@@ -154,9 +184,18 @@ impl FleetState {
         self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &self.runners[id])
     }
 
-    /// Each account that has a worker here, and how many it has.
-    pub fn account_sizes(&self) -> impl Iterator<Item = (AccountId, usize)> {
-        self.accounts.iter().map(|(&id, account)| (id, account.workers.len())).filter(|&(_, size)| size > 0)
+    /// How many workers the median account has, of those that have any.
+    pub fn median_account_size(&self) -> Option<usize> {
+        self.account_sizes.median().map(|size| size as usize)
+    }
+
+    /// The cores of the median eligible account's largest worker.
+    pub fn median_account_cores(&self) -> Option<u32> {
+        self.account_cores.median().map(|cores| cores as u32)
+    }
+
+    pub fn account_size(&self, account: AccountId) -> usize {
+        self.accounts.get(&account).map_or(0, |account| account.workers.len())
     }
 
     /// The accounts from which auditors are drawn: each that has a willing worker, once.
@@ -187,7 +226,7 @@ impl FleetState {
                 workers: BTreeSet::new(),
                 uplink: None,
                 blames: Blames::default(),
-                blamed_at: None,
+                cores: None,
                 turn: runner.turn,
                 has_been_sampled: false,
             });
@@ -196,36 +235,70 @@ impl FleetState {
             runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
             runner.is_on_probation = account.blames.is_on_probation();
             account.workers.insert(runner.id());
+            let size = account.workers.len() as u32;
+            self.account_sizes.replace(Some(size - 1).filter(|&size| size > 0), Some(size));
+        } else {
+            self.notaries.insert(runner.id());
         }
+        self.census.replace(None, CensusEntry::of(&runner));
         self.runners.insert(runner.id(), runner);
     }
 
     pub fn remove(&mut self, id: NodeId) {
         self.update(id, |runner| runner.cores = 0);
-        if let Some(account) = self.runners.remove(&id).and_then(|runner| runner.account) {
-            self.account(account).workers.remove(&id);
-            self.departures += 1;
-        }
+        let Some(runner) = self.runners.remove(&id) else { return };
+        self.census.replace(CensusEntry::of(&runner), None);
+        self.notaries.remove(&id);
+        self.involved.values_mut().for_each(|runners| _ = runners.remove(&id));
+        let Some(account) = runner.account else { return };
+        let workers = &mut self.account(account).workers;
+        workers.remove(&id);
+        let (size, sibling) = (workers.len() as u32, workers.first().copied());
+        self.account_sizes.replace(Some(size + 1), Some(size).filter(|&size| size > 0));
+        self.departures += 1;
+        // Another of the account's workers may have its place.
+        sibling.into_iter().for_each(|sibling| self.update(sibling, |_| {}));
     }
 
-    /// Changes a runner, if it is here, and keeps the orders true.
+    /// Changes a runner, if it is here, and keeps the orders and the figures true.
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
-        let (before, offered, was_willing) = (ranks_of(runner), runner.offer, runner.is_willing());
+        let (before, offered, counted) = (ranks_of(runner), runner.offer, CensusEntry::of(runner));
+        let (was_willing, cores) = (runner.is_willing(), runner.cores);
         change(runner);
         let after = ranks_of(runner);
         for ranking in &mut self.rankings {
             let with = |offer, ranks| ranking.requirements.filter(&runner.build, offer, ranks);
             ranking.replace(with(offered, before), with(runner.offer, after));
         }
-        if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
-            let is_eligible = self.of_account(account).any(RunnerState::is_willing);
-            match (self.eligible_accounts.binary_search(&account), is_eligible) {
-                (Err(at), true) => self.eligible_accounts.insert(at, account),
-                (Ok(at), false) => _ = self.eligible_accounts.remove(at),
-                _ => {}
-            }
+        self.census.replace(counted, CensusEntry::of(runner));
+        if !std::mem::replace(&mut runner.is_stirred, true) {
+            self.stirred.insert(id);
         }
+        let has_changed = (was_willing, cores) != (runner.is_willing(), runner.cores);
+        if let Some(account) = runner.account.filter(|_| has_changed) {
+            let cores_now = runner.cores;
+            self.recount_account(account, cores_now);
+        }
+    }
+
+    /// One of an account's workers has changed, and now has so many `cores`.
+    fn recount_account(&mut self, id: AccountId, cores: u32) {
+        let is_eligible = self.of_account(id).any(RunnerState::is_willing);
+        match (self.eligible_accounts.binary_search(&id), is_eligible) {
+            (Err(at), true) => self.eligible_accounts.insert(at, id),
+            (Ok(at), false) => _ = self.eligible_accounts.remove(at),
+            _ => {}
+        }
+        let (before, all) = (self.accounts[&id].cores, || self.of_account(id).map(|worker| worker.cores));
+        let after = match before {
+            _ if !is_eligible => None,
+            // An account may have thousands of workers, mostly alike.
+            Some(most) if cores >= most || all().any(|other| other == most) => Some(most.max(cores)),
+            _ => all().max(),
+        };
+        self.account(id).cores = after;
+        self.account_cores.replace(before, after);
     }
 
     /// Records the build that a runner has come back with, which may have other programs than its last.
@@ -265,7 +338,7 @@ impl FleetState {
         self.blamed.insert(id);
         // A submitter can cause this kind at will, and must not pass that off as an outage.
         if excuse != Excuse::SharedInput {
-            self.account(id).blamed_at = Some(now);
+            self.blamed_at.insert(id, now);
         }
         self.change_blames(id, |blames| blames.add(excuse, now, delay));
     }
@@ -294,9 +367,10 @@ impl FleetState {
         self.get(worker).and_then(|it| it.account).is_some_and(|account| self.blamed.contains(&account))
     }
 
-    /// How many of the eligible accounts have been blamed since then.
-    pub fn count_blamed_since(&self, since: Duration) -> usize {
-        self.eligible_accounts.iter().filter(|id| self.accounts[id].blamed_at >= Some(since)).count()
+    /// How many of the eligible accounts have been blamed since then. No later call may ask about an earlier time.
+    pub fn count_blamed_since(&mut self, since: Duration) -> usize {
+        self.blamed_at.retain(|_, at| *at >= since);
+        self.blamed_at.keys().filter(|id| self.accounts[id].cores.is_some()).count()
     }
 
     /// Whether one of the account's commitments has had a newcomer's chance of an audit.
@@ -310,6 +384,7 @@ impl FleetState {
 
     pub(super) fn load(&mut self, attempt: &AttemptState) {
         let AttemptState { runner: id, job, pool, cost, .. } = *attempt;
+        self.involve(job, id);
         self.turns += 1;
         let turn = u64::from(u32::MAX) + self.turns;
         self.update(id, |runner| {
@@ -347,12 +422,18 @@ impl FleetState {
         }
     }
 
-    /// Drops all holdings of a job, and returns every runner.
+    /// Drops all holdings of a job, and returns the runners that may have something of it. Any notary may have its input.
     pub(super) fn forget_job(&mut self, job: JobId) -> Vec<NodeId> {
-        self.rankings.iter_mut().for_each(|ranking| _ = ranking.jobs.remove(&job));
-        self.rankings.retain(|ranking| !ranking.jobs.is_empty());
-        self.runners.values_mut().for_each(|runner| runner.release_job(job));
-        self.runners.keys().copied().collect()
+        if let Some(at) = self.rankings.iter().position(|ranking| ranking.jobs.contains(&job)) {
+            self.rankings[at].jobs.remove(&job);
+            self.rankings[at..].rotate_left(1);
+        }
+        let spare: Vec<_> = (0..self.rankings.len()).filter(|&at| self.rankings[at].jobs.is_empty()).collect();
+        spare.into_iter().rev().skip(SPARE_RANKINGS_MAX).for_each(|at| _ = self.rankings.remove(at));
+        let mut involved = self.involved.remove(&job).unwrap_or_default();
+        involved.extend(&self.notaries);
+        involved.retain(|id| self.runners.get_mut(id).map(|runner| runner.release_job(job)).is_some());
+        involved.into_iter().collect()
     }
 
     /// Panics unless the orders are what they would be if they were made afresh.
@@ -369,6 +450,21 @@ impl FleetState {
         assert!(
             eligible.iter().eq(&self.eligible_accounts),
             "the auditors' pool is not the willing accounts"
+        );
+        let (mut census, mut sizes, mut cores) = <(Census, Quantiles, Quantiles)>::default();
+        for runner in self.iter() {
+            census.replace(None, CensusEntry::of(runner));
+            assert!(!runner.is_busy() || self.stirred.contains(&runner.id()), "a busy runner is not reviewed");
+            let is_involved = |job| self.involved.get(&job).is_some_and(|it| it.contains(&runner.id()));
+            assert!(runner.bytes_by_job().all(|(job, _)| is_involved(job)), "a runner would miss a job's end");
+        }
+        for (&id, account) in self.accounts.iter().filter(|(_, account)| !account.workers.is_empty()) {
+            sizes.replace(None, Some(account.workers.len() as u32));
+            cores.replace(None, self.of_account(id).map(|it| it.cores).max().filter(|_| eligible.contains(&id)));
+        }
+        assert!(
+            (&census, &sizes, &cores) == (&self.census, &self.account_sizes, &self.account_cores),
+            "the census is stale"
         );
     }
 

@@ -38,7 +38,7 @@ impl Requirements {
 
 pub(super) struct RunnerRanking {
     pub requirements: Requirements,
-    /// The running jobs that use it. The ranking goes with the last of them.
+    /// The running jobs that use it.
     pub jobs: BTreeSet<JobId>,
     pub pools: [BTreeSet<RunnerRank>; POOLS.len()],
     pub head_count: HeadCount,

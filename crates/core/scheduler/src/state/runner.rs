@@ -106,6 +106,8 @@ pub(crate) struct RunnerState {
     pub cleared_for: Option<JobId>,
     /// When a write last had room made on its disk.
     pub cleared_at: Duration,
+    /// The next tick will review it.
+    pub(super) is_stirred: bool,
     /// The sum of its attempts' costs.
     pub(super) reserved: AttemptCost,
     pub(super) load: [u32; POOLS.len()],
@@ -150,6 +152,7 @@ impl RunnerState {
             disk_use: BTreeMap::new(),
             cleared_for: None,
             cleared_at: Duration::ZERO,
+            is_stirred: false,
             reserved: AttemptCost::default(),
             load: Default::default(),
             rank_in_account: 0,
@@ -192,6 +195,11 @@ impl RunnerState {
 
     pub fn takes_work(&self) -> bool {
         self.is_willing() && self.suspect_since.is_none()
+    }
+
+    /// Whether time alone may soon change what should be done about it.
+    pub(super) fn is_busy(&self) -> bool {
+        !self.attempts.is_empty() || !self.uplink.is_at_rest() || self.suspect_since.is_some() || self.leaving
     }
 
     /// Whether it may be given work from this pool now.

@@ -17,7 +17,7 @@ use crate::{
 
 pub(super) fn tick(state: &mut State, rng: &mut impl Rng) {
     let due = |it: &RunnerState| Some((it.id(), it.call_rounds.filter(|it| state.now >= it.next_at)?.begun));
-    for (notary, begun) in state.fleet.iter().filter_map(due).collect::<Vec<_>>() {
+    for (notary, begun) in state.fleet.notaries().filter_map(due).collect::<Vec<_>>() {
         let drawn = state.fleet.eligible_accounts().sample(rng, CALLS_PER_ROUND);
         let callers = drawn.filter_map(|&account| state.fleet.of_account(account).find(|it| it.takes_work()));
         let callers: Vec<_> = callers.map(RunnerState::id).collect();
@@ -41,7 +41,7 @@ pub(super) fn tick(state: &mut State, rng: &mut impl Rng) {
 
 /// Ends those of a notary's attempts that wait for bytes, if another notary can get them.
 fn pass_reads_on(state: &mut State, notary: NodeId) {
-    if !state.fleet.iter().any(|it| it.serves(SlotPool::Notary) && it.call_rounds.is_none()) {
+    if !state.fleet.notaries().any(|it| it.serves(SlotPool::Notary) && it.call_rounds.is_none()) {
         return;
     }
     for id in state.attempts_of(notary) {

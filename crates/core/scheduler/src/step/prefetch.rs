@@ -70,6 +70,7 @@ fn order(state: &mut State, job: JobId, wanted: PrefetchOrder, worker: NodeId) {
     let (bytes, PrefetchOrder { names, source }) = (wanted.bytes(), wanted);
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
+    state.fleet.involve(job, worker);
     state.prefetches.begin(attempt, PrefetchLease { job, bytes, worker, source, started: state.now });
     let holders = source.and_then(|id| state.fleet.get(id)).map(|it| it.peer.clone()).into_iter().collect();
     let prefetch = Prefetch { job, attempt, names, holders };
@@ -127,6 +128,7 @@ fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, capability: &FetchC
     (has_room && state.takeover.adopt(capability.attempt)).then_some(())?;
     let bytes = prefetch::total_bytes(&prefetch::shared_attachments(pipeline));
     let lease = PrefetchLease { job: capability.job, bytes, worker, source: None, started: state.now };
+    state.fleet.involve(capability.job, worker);
     state.prefetches.begin(capability.attempt, lease);
     let input = state.prefetches.input_mut(capability.job, state.now);
     // The accounts' turns go on from about where the earlier leader left them.

@@ -23,9 +23,9 @@ pub(super) fn tick(state: &mut State) {
 
 /// Whether a notary is silent, or none takes work, or more accounts have lately been blamed than could be at fault. Servers
 /// that are overloaded may show no other sign than the last.
-fn is_outage(state: &State) -> bool {
-    let notaries = || state.fleet.iter().filter(|runner| runner.is_notary());
+fn is_outage(state: &mut State) -> bool {
     let blamed = state.fleet.count_blamed_since(state.now.saturating_sub(EXCUSED_BEFORE_OUTAGE));
+    let notaries = || state.fleet.notaries();
     notaries().any(|notary| notary.suspect_since.is_some())
         || !notaries().any(RunnerState::takes_work)
         || blamed >= BLAMED_IN_OUTAGE_MIN && 2 * blamed > state.fleet.eligible_accounts().len()

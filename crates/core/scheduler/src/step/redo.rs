@@ -1,6 +1,6 @@
 //! Ordering the second runs that `policy::redo` decides on. Apart from the backstop, nothing else has work done twice.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
@@ -20,8 +20,8 @@ use crate::{
     state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
 };
 
-pub(super) fn tick(state: &mut State, ledger: &Ledger) {
-    let silent = state.fleet.iter().filter(|runner| runner.suspect_since.is_some());
+pub(super) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) {
+    let silent = state.fleet.those(reviewed).filter(|runner| runner.suspect_since.is_some());
     for runner in silent.map(RunnerState::id).collect::<Vec<_>>() {
         copy_silent_outputs(state, ledger, runner);
     }

@@ -1,5 +1,7 @@
 //! All that happens because time passes.
 
+use std::collections::BTreeSet;
+
 use assay_commitment::NodeId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, FetchCapability, ToRunner};
@@ -13,24 +15,24 @@ use crate::{
     throughput::measure,
 };
 
-pub(super) fn run(state: &mut State, ledger: &Ledger) {
-    review_runners(state, ledger);
+pub(super) fn run(state: &mut State, ledger: &Ledger, mut reviewed: BTreeSet<NodeId>) {
+    review_runners(state, ledger, &reviewed);
     state.dirty.append(&mut state.parked);
-    let outputs = measure::run(state, ledger);
+    let outputs = measure::run(state, ledger, &mut reviewed);
     state.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| stage.shares = None);
     for (id, job) in state.attempts.values().map(|it| (it.id, it.job)).collect::<Vec<_>>() {
         ledger.running_job(job).into_iter().for_each(|job| renew(state, job, id));
     }
-    redo::tick(state, ledger);
-    let visited = state.fleet.iter().len() + state.attempts.len() + outputs / 10;
+    redo::tick(state, ledger, &reviewed);
+    let visited = reviewed.len() + state.attempts.len() + outputs / 10;
     state.last_tick = state.now;
     state.next_tick = state.now + TICK_MIN.max(TICK_EACH * visited as u32);
 }
 
 /// Drops runners that have stayed away, releases those that may leave, and applies the limits on disks and accounts.
-fn review_runners(state: &mut State, ledger: &Ledger) {
+fn review_runners(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) {
     let those = |state: &State, test: &dyn Fn(&RunnerState) -> bool| -> Vec<NodeId> {
-        state.fleet.iter().filter(|runner| test(runner)).map(RunnerState::id).collect()
+        state.fleet.those(reviewed).filter(|runner| test(runner)).map(RunnerState::id).collect()
     };
     for id in those(state, &|runner| presence::has_lease_ended(runner, state.now)) {
         presence::remove(state, ledger, id);
@@ -47,10 +49,10 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         discard_spare_copies(state, ledger, id, is_short);
     }
     probation::tick(state);
-    for (id, is_over_limit) in sybils::changes(state, ledger) {
+    for (id, is_over_limit) in sybils::changes(state, ledger, reviewed) {
         state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);
     }
-    for (id, cores_max) in sybils::core_limits(state, ledger) {
+    for (id, cores_max) in sybils::core_limits(state, ledger, reviewed) {
         state.fleet.update(id, |worker| worker.cores_max = cores_max);
     }
 }

@@ -4,7 +4,7 @@
 //! attributed to them in proportion to their rates. No worker owes an output that a notary holds, since its readers
 //! can always fetch it there.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
@@ -42,8 +42,8 @@ impl HolderBytes {
     }
 }
 
-/// Returns how many outputs it looked at.
-pub(crate) fn run(state: &mut State, ledger: &Ledger) -> usize {
+/// Measures the `reviewed` workers, and adds to them all that have bytes to send. Returns how many outputs it looked at.
+pub(crate) fn run(state: &mut State, ledger: &Ledger, reviewed: &mut BTreeSet<NodeId>) -> usize {
     let (mut sums, mut outputs) = (BTreeMap::<NodeId, HolderBytes>::new(), 0);
     for job in state.active_jobs(ledger) {
         let mut of_job = BTreeMap::new();
@@ -55,12 +55,14 @@ pub(crate) fn run(state: &mut State, ledger: &Ledger) -> usize {
         measure_backlogs(state, job, &of_job);
         of_job.into_iter().for_each(|(worker, part)| sums.entry(worker).or_default().add(part));
     }
+    reviewed.extend(sums.keys());
+    let workers = state.fleet.those(reviewed).filter(|runner| !runner.is_notary());
     let measured =
         |worker: &RunnerState| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
-    for (worker, uplink) in workers(state).filter_map(measured).collect::<Vec<_>>() {
+    for (worker, uplink) in workers.filter_map(measured).collect::<Vec<_>>() {
         state.fleet.set_uplink(worker, uplink);
     }
-    state.throughput.fleet = summarize_uplinks(state);
+    state.throughput.fleet = summarize_uplinks(state, reviewed);
     share_uplinks_among_jobs(state);
     outputs
 }
@@ -74,10 +76,6 @@ fn share_uplinks_among_jobs(state: &mut State) {
         .values_mut()
         .zip(&all)
         .for_each(|(job, &own)| job.sharing = UplinkSharing::among(own, &all));
-}
-
-fn workers(state: &State) -> impl Iterator<Item = &RunnerState> {
-    state.fleet.iter().filter(|runner| !runner.is_notary())
 }
 
 fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, HolderBytes>) -> usize {
@@ -194,25 +192,23 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
     let earned = uplink.timed_rate().unwrap_or(0.0).min(SHARE_OVER_MEDIAN_MAX * fleet.typical_rate);
     uplink.rate_max = earned.max(fleet.fast_rate);
     uplink.slowness = (2.0 * (fleet.fast_rate / uplink.rate).log2()).ceil() as u8;
-    let is_at_rest = sums.is_none() && before.meter.is_idle() && before.unsent_bytes == 0.0;
+    let is_at_rest = sums.is_none() && before.is_at_rest();
     (!is_at_rest
         || (uplink.rate, uplink.rate_max, uplink.slowness) != (before.rate, before.rate_max, before.slowness))
         .then_some(uplink)
 }
 
-fn summarize_uplinks(state: &State) -> FleetUplinks {
-    let working = || workers(state).filter(|worker| worker.serves(SlotPool::Narrow));
-    if working().next().is_none() {
+/// The workers that were not `reviewed` have nothing to make or to send.
+fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks {
+    let census = state.fleet.census();
+    if census.serving() == 0 {
         return FleetUplinks::default();
     }
+    let working: Vec<_> = state.fleet.those(reviewed).filter(|it| it.serves(SlotPool::Narrow)).collect();
+    let (working, at_rest) = (|| working.iter().copied(), census.serving() - working.len());
     // A few workers of the assumed rate stand beside the measured, so that the first to be measured do not set the norm.
-    let measured = working().filter(|worker| worker.uplink.record.is_some() && !worker.is_on_probation);
-    let mut rates: Vec<_> = measured.map(|worker| worker.uplink.rate).collect();
-    let unmeasured = working().filter(|worker| worker.uplink.record.is_none()).count();
-    rates.extend(std::iter::repeat_n(UPLINK_ASSUMED, unmeasured.clamp(1, UPLINKS_ASSUMED_MAX)));
-    let quantile = |values: &mut [f64], share: f64| {
-        *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
-    };
+    let assumed = (census.unmeasured as usize).clamp(1, UPLINKS_ASSUMED_MAX);
+    let quantile = |share| census.measured_rates.quantile_with(share, UPLINK_ASSUMED, assumed);
     // A restoration that reads from other workers does not count, since it may be waiting for the very copy that needs an idle worker.
     let is_copying = |worker: &RunnerState| {
         worker
@@ -224,31 +220,29 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
     let load_s =
         |worker: &RunnerState| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
-    let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
+    let typical_rate = quantile(1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
     // Readers may get less than a timing shows, if their own lines are the limit. Then a copy would get no more.
-    let seen = working().filter(|worker| worker.uplink.is_seen_by_readers && !worker.is_on_probation);
-    let mut seen_rates: Vec<_> =
-        seen.map(|worker| worker.uplink.rate).chain([typical_rate; UPLINKS_ASSUMED_MAX]).collect();
-    let fresh_rate = quantile(&mut seen_rates, 1.0 / 2.0).clamp(TYPICAL_UPLINK_MIN, typical_rate);
-    let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
+    let seen_rate = census.seen_rates.quantile_with(1.0 / 2.0, typical_rate, UPLINKS_ASSUMED_MAX);
+    let (fresh_rate, total_rate) = (seen_rate.clamp(TYPICAL_UPLINK_MIN, typical_rate), census.total_rate());
+    let mut loads: Vec<_> = working().map(load_s).collect();
+    let middle = (census.serving() / 2).checked_sub(at_rest);
     // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
     let credible =
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
     FleetUplinks {
         typical_rate,
         fresh_rate,
-        fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
+        fast_rate: quantile(2.0 / 3.0).max(typical_rate),
         total_rate,
         usable_rate: working().map(|worker| worker.uplink.share_rate().max(TYPICAL_UPLINK_MIN)).sum(),
         notary_rate: state
             .fleet
-            .iter()
+            .notaries()
             .filter(|it| it.serves(SlotPool::Notary))
             .map(|it| it.link_rate())
             .sum(),
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>().min(credible) / total_rate,
-        typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
-        idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()
-            as u32,
+        typical_load_s: middle.map_or(0.0, |middle| *loads.select_nth_unstable_by(middle, f64::total_cmp).1),
+        idle: (at_rest + working().filter(|it| estimate::is_idle(state, it) && !is_copying(it)).count()) as u32,
     }
 }

@@ -3,7 +3,7 @@
 //! A timing costs a volunteer a few megabytes. So nobody is timed until a job comes that is large enough to gain by it,
 //! and a timing is kept in the ledger for a day. It begins with the job's upload, when the fleet is idle anyway.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_ledger::{AccountId, Command, Job, Ledger, UplinkTiming};
@@ -23,26 +23,26 @@ pub(super) struct Timing {
     started: Duration,
 }
 
-/// Gives up timings that are overdue, and starts as many as the notaries' links have room for.
-pub(crate) fn tick(state: &mut State, ledger: &Ledger) {
+/// Gives up timings that are overdue, and starts as many of the `reviewed` workers' as the notaries' links have room for.
+pub(crate) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) {
     let overdue =
         state.throughput.timings.iter().filter(|(_, timing)| state.now >= timing.started + TIMING_TIMEOUT);
     for (worker, notary) in overdue.map(|(&worker, timing)| (worker, timing.notary)).collect::<Vec<_>>() {
         finish(state, notary, worker, None);
     }
     if is_worth_timing(state, ledger) {
-        start_timings(state);
+        start_timings(state, reviewed);
     }
     state.throughput.is_timing = !state.throughput.timings.is_empty();
 }
 
-fn start_timings(state: &mut State) {
+fn start_timings(state: &mut State, reviewed: &BTreeSet<NodeId>) {
     let is_due = |worker: &&RunnerState| {
         worker.serves(SlotPool::Narrow)
             && worker.uplink.is_due_for_timing(state.date(), state.throughput.fleet().typical_rate)
     };
     // The longest here go first, so that a stream of new keys keeps nobody waiting.
-    let mut due: Vec<_> = state.fleet.iter().filter(is_due).map(|it| (it.arrival, it.id())).collect();
+    let mut due: Vec<_> = state.fleet.those(reviewed).filter(is_due).map(|it| (it.arrival, it.id())).collect();
     due.sort();
     let mut due = due.into_iter().map(|(_, worker)| worker);
     for notary in free_places(state) {
@@ -91,7 +91,7 @@ fn free_places(state: &State) -> Vec<NodeId> {
             all.min(notary.slots(SlotPool::Notary) as usize).saturating_sub(taken),
         )
     };
-    state.fleet.iter().filter(|it| it.serves(SlotPool::Notary) && !it.is_cut_off()).flat_map(places).collect()
+    state.fleet.notaries().filter(|it| it.serves(SlotPool::Notary) && !it.is_cut_off()).flat_map(places).collect()
 }
 
 /// Takes a notary's finding, if it was asked for one. A worker that sent nothing is not asked again for a day either.

@@ -58,6 +58,15 @@ impl UplinkEstimate {
         self.record
     }
 
+    pub fn is_seen_by_readers(&self) -> bool {
+        self.is_seen_by_readers
+    }
+
+    /// Whether it has nothing to send, and no measurement is under way.
+    pub fn is_at_rest(&self) -> bool {
+        self.meter.is_idle() && self.unsent_bytes == 0.0
+    }
+
     pub fn unsent_bytes(&self) -> f64 {
         self.unsent_bytes
     }

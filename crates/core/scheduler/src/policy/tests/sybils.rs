@@ -13,7 +13,8 @@ fn with_many_keys() -> Fixture {
 
 /// Applies the policy, and returns account 0's workers that may then be given work.
 fn at_work(fixture: &mut Fixture) -> Vec<u8> {
-    for (id, is_over_limit) in sybils::changes(&fixture.state, &fixture.ledger) {
+    let reviewed = fixture.state.fleet.take_for_review();
+    for (id, is_over_limit) in sybils::changes(&fixture.state, &fixture.ledger, &reviewed) {
         fixture.state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);
     }
     let workers = fixture.state.fleet.of_account(AccountId(0));
