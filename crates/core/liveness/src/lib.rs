@@ -17,5 +17,5 @@ mod params;
 mod retry;
 
 pub use detector::{FailureDetector, Liveness};
-pub use params::{BACKOFF_MAX, HEARTBEAT_MAX, HEARTBEATS_MISSED_MAX, LEASE};
+pub use params::{BACKOFF_MAX, HEARTBEAT_MAX, HEARTBEATS_MISSED_MAX, LEASE, PUT_OFF_MAX};
 pub use retry::{RetryBudget, backoff};

@@ -20,6 +20,8 @@ pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 /// The longest pause after any number of failures. Time alone earns one retry in half of this, which is the mean pause,
 /// so a caller with no successes finds out when its peer is back.
 pub const BACKOFF_MAX: Duration = Duration::from_secs(8);
+/// The longest that a full coordinator makes a worker stay away, beyond that pause.
+pub const PUT_OFF_MAX: Duration = Duration::from_secs(3600);
 
 const _: () = {
     // A peer is suspect before it is gone, and then has time to dial again.

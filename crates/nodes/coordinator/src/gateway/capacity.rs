@@ -2,14 +2,21 @@
 //!
 //! A process that has run out of files can neither write a snapshot nor dial another coordinator. So workers are turned
 //! away well before that, and go to another coordinator.
+//!
+//! Each try costs a handshake, and far more workers may wait than are in. So each is given its own time to come back, and the
+//! tries stay few however many wait. Those who were at work just now, and may hold outputs, come back at once.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
+use assay_commitment::NodeId;
 use assay_https::{Caller, Later};
-use assay_liveness::BACKOFF_MAX;
+use assay_liveness::{BACKOFF_MAX, PUT_OFF_MAX};
 use axum::{
     extract::{Request, State},
     middleware::Next,
@@ -26,11 +33,29 @@ pub(super) const JOINS_MAX: usize = 512;
 const FILES_RESERVED: u64 = 4096;
 /// Room for a whole fleet of four times the target size, should the other gateways be down. That is about 3 GB.
 const SESSIONS_MAX: u64 = 120_000;
+/// The time between waiting workers' returns. Fifty a second fill places far faster than churn frees them.
+const RETURN_GAP: Duration = Duration::from_millis(20);
 
 /// The bound on this gateway's sessions.
 pub(super) struct Capacity {
     sessions_max: usize,
     has_said_full: AtomicBool,
+    returns: Mutex<Returns>,
+}
+
+/// The latest time at which a waiting worker has been told to come back.
+struct Returns(Instant);
+
+impl Returns {
+    /// How long the next worker is to wait. If the next hour is taken, it shares the second half of that with others.
+    fn book(&mut self, now: Instant) -> Duration {
+        let wait = self.0.saturating_duration_since(now) + RETURN_GAP;
+        if wait > PUT_OFF_MAX {
+            return PUT_OFF_MAX.mul_f64(rand::random_range(0.5..1.0));
+        }
+        self.0 = now + wait;
+        wait
+    }
 }
 
 impl Capacity {
@@ -41,7 +66,7 @@ impl Capacity {
         let sessions_max =
             shared.config.lab.sessions_max.map_or(sessions_max, |it| sessions_max.min(it.into()));
         shared.metrics.sessions_max.set(sessions_max as i64);
-        Self { sessions_max: sessions_max as usize, has_said_full: AtomicBool::new(false) }
+        Self { sessions_max: sessions_max as usize, has_said_full: AtomicBool::new(false), returns: Mutex::new(Returns(Instant::now())) }
     }
 }
 
@@ -67,7 +92,7 @@ pub(super) async fn put_off_if_full(
     request: Request,
     next: Next,
 ) -> Response {
-    let Capacity { sessions_max, has_said_full } = &gateway.capacity;
+    let Capacity { sessions_max, has_said_full, returns } = &gateway.capacity;
     let (sessions, has_one) = {
         let sessions = gateway.sessions();
         (sessions.by_id.len(), sessions.by_runner.contains_key(&caller.id))
@@ -85,5 +110,50 @@ pub(super) async fn put_off_if_full(
         );
     }
     gateway.shared.metrics.dials_put_off.inc();
-    Later(BACKOFF_MAX).into_response()
+    let is_awaited = was_at_work(&gateway.shared, caller.id);
+    let wait = if is_awaited { Duration::ZERO } else { returns.lock().unwrap().book(Instant::now()) };
+    Later(BACKOFF_MAX + wait).into_response()
+}
+
+/// Whether the worker's account was among those at work when the leader last noted them.
+fn was_at_work(shared: &Shared, worker: NodeId) -> bool {
+    shared.replica.peek(|ledger| {
+        let account = ledger.members().account_of(worker);
+        account.is_some_and(|account| ledger.handover().accounts.binary_search(&account).is_ok())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cmp::Reverse, collections::BinaryHeap};
+
+    use super::*;
+
+    /// The most tries in any minute after the first, if so many come at once and do as they are told for three hours.
+    fn busiest_minute(workers: usize) -> u32 {
+        let (start, mut minutes) = (Instant::now(), [0; 180]);
+        let (mut returns, mut due) = (Returns(start), BinaryHeap::from(vec![Reverse(Duration::ZERO); workers]));
+        while let Some(Reverse(now)) = due.pop()
+            && let Some(tries) = minutes.get_mut(now.as_secs() as usize / 60)
+        {
+            *tries += 1;
+            let wait = returns.book(start + now);
+            assert!(wait <= PUT_OFF_MAX);
+            due.push(Reverse(now + BACKOFF_MAX / 2 + wait));
+        }
+        minutes[1..].iter().copied().max().unwrap()
+    }
+
+    #[test]
+    fn however_many_workers_wait_few_try_in_a_second() {
+        assert!((2900..=3100).contains(&busiest_minute(30_000)));
+        assert!(busiest_minute(1_000_000) < 60 * 600);
+    }
+
+    #[test]
+    fn a_few_waiting_workers_come_back_at_once() {
+        let now = Instant::now();
+        let mut returns = Returns(now);
+        assert!((0..40).all(|_| returns.book(now) < Duration::from_secs(1)));
+    }
 }

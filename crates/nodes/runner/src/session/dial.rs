@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use assay_commitment::Hash;
 use assay_https::{Error, PeerWatch, Stream, read_frame, write_frame};
-use assay_liveness::{BACKOFF_MAX, LEASE, Liveness, RetryBudget, backoff};
+use assay_liveness::{BACKOFF_MAX, LEASE, Liveness, PUT_OFF_MAX, RetryBudget, backoff};
 use assay_protocol::{
     Incompatible, Join, KEY_OF_ANOTHER_ACCOUNT, Member, Roster, ToCoordinator, ToRunner, Welcome,
     coordinator_path,
@@ -69,7 +69,7 @@ impl<'a> Dialler<'a> {
             let mut coordinators = node.roster().coordinators.clone();
             coordinators.shuffle(&mut rand::rng());
             coordinators.sort_by_key(|member| lost.is_some_and(|lost| lost.peer.id == member.peer.id));
-            let (mut incompatible, mut is_any_full) = (None, false);
+            let (mut incompatible, mut put_off) = (None, None::<Duration>);
             pause = backoff(round + 1);
             for coordinator in coordinators {
                 // A second at first, to get past a dead coordinator.
@@ -78,9 +78,9 @@ impl<'a> Dialler<'a> {
                     Err(SessionError::Refused(refusal)) => return Err(refusal),
                     // While the hosts are being upgraded, another coordinator may have another answer.
                     Err(SessionError::Incompatible(why)) => incompatible = Some(why),
-                    Err(SessionError::Lost(Error::Later(_))) => {
+                    Err(SessionError::Lost(Error::Later(wait))) => {
                         self.set_offline(Some(format!("coordinator {} is full", coordinator.name)));
-                        is_any_full = true;
+                        put_off = Some(put_off.map_or(wait, |other| other.min(wait)));
                     }
                     Err(why @ (SessionError::Lost(_) | SessionError::Replaced)) => {
                         tracing::debug!(coordinator = coordinator.name, %why, "no session");
@@ -88,7 +88,13 @@ impl<'a> Dialler<'a> {
                     }
                 }
             }
-            if is_any_full {
+            if let Some(wait) = put_off {
+                let wait = wait.saturating_sub(BACKOFF_MAX).min(PUT_OFF_MAX);
+                if !wait.is_zero() {
+                    let minutes = wait.as_secs().div_ceil(60);
+                    self.set_offline(Some(format!("the grid is full; trying again within {minutes} min")));
+                    sleep(wait).await;
+                }
                 pause = BACKOFF_MAX;
             } else if node.membership.invitation().is_some()
                 && let Some(newer) =
