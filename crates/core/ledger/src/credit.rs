@@ -30,6 +30,31 @@ pub struct Contribution {
     pub points: u64,
 }
 
+/// Who worked for a result. A year of results on 100,000 accounts would be gigabytes, so only the first are named.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contributions {
+    /// Those who earned the most, the most first.
+    pub leading: Vec<Contribution>,
+    /// How many accounts earned points.
+    pub accounts: u64,
+    /// The points of them all.
+    pub points: u64,
+}
+
+impl Contributions {
+    /// As many as a result's page shows.
+    pub const LEADING_MAX: usize = 100;
+
+    /// `all` are in order, the most first.
+    pub(crate) fn of(all: &[Contribution]) -> Self {
+        Self {
+            leading: all[..all.len().min(Self::LEADING_MAX)].to_vec(),
+            accounts: all.len() as u64,
+            points: all.iter().map(|contribution| contribution.points).sum(),
+        }
+    }
+}
+
 impl Job {
     /// What each account earns if the job finalizes as it stands, the most first.
     pub(crate) fn count_points(&self, fuel: &FuelReports) -> Vec<Contribution> {
@@ -59,4 +84,17 @@ fn points_per_run(pipeline: &Pipeline, input_bytes: u64, stage: u8, used: Option
         None => input_bytes / INPUT_BYTES_PER_POINT / u64::from(stage.tasks),
     };
     points.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_result_counts_all_its_contributors_and_names_only_the_first() {
+        let all: Vec<_> =
+            (1..=100_000).rev().map(|it| Contribution { account: AccountId(it), points: it.into() }).collect();
+        let kept = Contributions::of(&all);
+        assert_eq!((&kept.leading[..], kept.accounts, kept.points), (&all[..100], 100_000, 5_000_050_000));
+    }
 }

@@ -10,7 +10,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ClosedInput, Contribution, OpenInput, OutputStatus, Publication, SealState, Submission, Taint,
+    AccountId, ClosedInput, Contributions, OpenInput, OutputStatus, Publication, SealState, Submission, Taint,
     Task, UnixTime, Upload, room::Claim, task::SignedRuns,
 };
 
@@ -73,8 +73,8 @@ pub struct Job {
     pub(crate) earnings: OrdMap<AccountId, Earned>,
     /// How many tasks of each stage each account has produced, or audited when drawn. These earn points.
     pub(crate) vouching_runs: OrdMap<(AccountId, u8), u64>,
-    /// Who earned points for its result, the most first. Empty until it is finalized, and again once it is deleted.
-    pub contributions: Arc<Vec<Contribution>>,
+    /// Who earned points for its result. Empty until it is finalized, and again once it is deleted.
+    pub contributions: Arc<Contributions>,
     /// Its public page, if it has one.
     pub publication: Option<Arc<Publication>>,
     /// The client's idempotency key.

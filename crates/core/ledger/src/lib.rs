@@ -53,7 +53,7 @@ pub use backup::Backup;
 pub use clock::{UPLOAD_LIFETIME, UPLOAD_NOTE_PERIOD};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
-pub use credit::Contribution;
+pub use credit::{Contribution, Contributions};
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
 pub use format::{EarlierSnapshot, Format, Snapshot, Tables};
@@ -326,8 +326,9 @@ impl Ledger {
         let has_lacked_room = self.waiting_for_room.remove(&(job.number, id)).is_some();
         let fuel_reports = self.fuel_reports.remove(&id).unwrap_or_default();
         if job.phase == Phase::Finalized {
-            job.contributions = Arc::new(job.count_points(&fuel_reports));
-            self.members.credit(&job.earnings, &job.contributions);
+            let contributions = job.count_points(&fuel_reports);
+            self.members.credit(&job.earnings, &contributions);
+            job.contributions = Arc::new(Contributions::of(&contributions));
         }
         job.drop_tasks();
         // Its upload stays open. The job that is submitted begins afresh.

@@ -55,7 +55,7 @@ pub fn result(
     publication: &Publication,
     members: &Members,
 ) -> PublicResult {
-    let contributors = job.contributions.iter().take(ROWS_MAX).map(|contribution| {
+    let contributors = job.contributions.leading.iter().map(|contribution| {
         let account = members.account(contribution.account);
         Contributor {
             name: (!account.anonymous).then(|| account.name.clone()),
@@ -68,8 +68,8 @@ pub fn result(
         description: publication.description.clone(),
         published_at: publication.at,
         contributors: contributors.collect(),
-        contributors_total: job.contributions.len() as u64,
-        points: job.contributions.iter().map(|contribution| contribution.points).sum(),
+        contributors_total: job.contributions.accounts,
+        points: job.contributions.points,
         ..contents.0.clone()
     }
 }

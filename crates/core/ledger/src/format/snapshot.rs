@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::{ActiveFormat, Format};
 use crate::{
-    AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Conviction, Ending, Handover, Job,
+    AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending, Handover, Job,
     JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired, StageCounts,
     Taint, Task, Terms, UnixTime, Upload,
     clock::Clock,
@@ -158,21 +158,31 @@ impl EarlierOpenInput {
     }
 }
 
-/// It takes the fields that come before `open`, and those that come after.
+/// It takes the fields that come before `open`, those from there to `contributions`, and the rest.
 macro_rules! earlier_job {
-    ([$($early:ident: $early_type:ty,)*] $($(#[$attribute:meta])* $field:ident: $type:ty,)*) => {
+    (
+        [$($early:ident: $early_type:ty,)*]
+        [$($(#[$attribute:meta])* $field:ident: $type:ty,)*]
+        $($late:ident: $late_type:ty,)*
+    ) => {
         #[derive(Clone, Deserialize)]
         struct EarlierJob {
             $($early: $early_type,)*
             open: Option<EarlierOpenInput>,
             $($(#[$attribute])* $field: $type,)*
+            contributions: Arc<Vec<Contribution>>,
+            $($late: $late_type,)*
         }
 
         impl From<EarlierJob> for Job {
             fn from(job: EarlierJob) -> Self {
                 let open = job.open.map(|open| open.under(job.pipeline.clone()));
                 let claim = Default::default();
-                let mut job = Self { $($early: job.$early,)* open, $($field: job.$field,)* claim, dataset: None };
+                let contributions = Arc::new(Contributions::of(&job.contributions));
+                let mut job = Self {
+                    $($early: job.$early,)* open, $($field: job.$field,)* contributions, $($late: job.$late,)*
+                    claim, dataset: None
+                };
                 // An early job had every mapper of its plan from the start.
                 if job.is_open() {
                     job.fit_mappers_to_splits();
@@ -197,23 +207,24 @@ earlier_job! {
         program_files: Arc<Vec<ProgramFile>>,
         splits: Arc<Splits>,
     ]
-    mapped_early: Option<u32>,
-    input: PieceRef,
-    audits: AuditPolicy,
-    phase: Phase,
-    ending: Option<Ending>,
-    progress: JobProgress,
-    stages: Vec<StageCounts>,
-    taints: Vector<Taint>,
-    revision: u64,
-    tally_round: u8,
-    program: Hash,
-    #[serde(deserialize_with = "crate::task::read_stages")]
-    tasks: Vec<Vector<Arc<Task>>>,
-    involvements: OrdSet<(AccountId, TaskId)>,
-    earnings: OrdMap<AccountId, Earned>,
-    vouching_runs: OrdMap<(AccountId, u8), u64>,
-    contributions: Arc<Vec<Contribution>>,
+    [
+        mapped_early: Option<u32>,
+        input: PieceRef,
+        audits: AuditPolicy,
+        phase: Phase,
+        ending: Option<Ending>,
+        progress: JobProgress,
+        stages: Vec<StageCounts>,
+        taints: Vector<Taint>,
+        revision: u64,
+        tally_round: u8,
+        program: Hash,
+        #[serde(deserialize_with = "crate::task::read_stages")]
+        tasks: Vec<Vector<Arc<Task>>>,
+        involvements: OrdSet<(AccountId, TaskId)>,
+        earnings: OrdMap<AccountId, Earned>,
+        vouching_runs: OrdMap<(AccountId, u8), u64>,
+    ]
     publication: Option<Arc<Publication>>,
     key: String,
     input_files: u64,

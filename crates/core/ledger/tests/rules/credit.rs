@@ -20,7 +20,7 @@ fn points_go_by_declared_work_and_making_an_output_again_earns_none() {
     assert!(grid.finalizes());
     let accounts = [0, 1, 2].map(|id| grid.ledger.members().account(AccountId(id)));
     assert_eq!(accounts.map(|it| (it.proven_tasks, it.points)), [(3, 2_000), (1, 300_000), (1, 0)]);
-    let contributions = grid.ledger.job(JOB).unwrap().contributions.iter();
+    let contributions = grid.ledger.job(JOB).unwrap().contributions.leading.iter();
     assert_eq!(
         contributions.map(|it| (it.account.0, it.points)).collect::<Vec<_>>(),
         [(1, 300_000), (0, 2_000)]
@@ -46,7 +46,7 @@ fn points_for(reports: &[Option<u64>]) -> u64 {
     grid.adjudicate(LAST, TRUTH);
     grid.find(LAST, Finding::Persisted { root: table(TRUTH).root() });
     assert!(grid.finalizes());
-    let paid = &grid.ledger.job(JOB).unwrap().contributions;
+    let paid = &grid.ledger.job(JOB).unwrap().contributions.leading;
     assert!(paid.len() == reports.len() && paid.iter().all(|it| it.points == paid[0].points));
     paid[0].points
 }
