@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload,
-    job::blank_tasks, load::Load,
+    load::Load,
 };
 
 /// How many mappers the close may have to add. They can read all the parts that a job may have.
@@ -246,7 +246,6 @@ impl Job {
         // A job that has ended has no tasks.
         if let Some(mappers) = self.tasks.first_mut() {
             mappers.truncate(mappers.len().min(count as usize));
-            mappers.extend(blank_tasks(count - mappers.len() as u32));
         }
     }
 
@@ -266,7 +265,7 @@ impl Job {
         open.deal(unread, Arc::make_mut(&mut self.splits));
         let mut pipeline = Pipeline { input_ends: Vec::new(), ..submitted.clone() };
         pipeline.stages[0] = open.plan.stage(0).clone();
-        self.tasks.splice(1.., pipeline.stages[1..].iter().map(|stage| blank_tasks(stage.tasks)));
+        self.tasks.splice(1.., pipeline.stages[1..].iter().map(|_| Vector::new()));
         self.stages.truncate(1);
         self.stages.resize(pipeline.stages.len(), StageCounts::default());
         self.taints.iter_mut().for_each(|taint| taint.tainted.resize(pipeline.stages.len(), 0));

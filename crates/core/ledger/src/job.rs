@@ -1,6 +1,6 @@
 //! A job, as readers see it. Only `work` changes one.
 
-use std::sync::Arc;
+use std::{iter::repeat, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::{DatasetName, JobId, Pipeline, ProofMethod, Splits, TaskId};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, ClosedInput, Contributions, OpenInput, OutputStatus, Publication, SealState, Submission, Taint,
-    Task, UnixTime, Upload, room::Claim, task::SignedRuns,
+    Task, UnixTime, Upload, room::Claim, task::{BLANK, SignedRuns},
 };
 
 /// The longest name of an input file. No path is longer.
@@ -64,7 +64,7 @@ pub struct Job {
     /// Which tally key is in force. It rises when a seal breaks and nobody has lied.
     pub tally_round: u8,
     pub(crate) program: Hash,
-    /// By stage, then by index. Empty once the job has ended.
+    /// By stage, then by index, as far as the last task that anything has happened to. Empty once the job has ended.
     #[serde(deserialize_with = "crate::task::read_stages")]
     pub(crate) tasks: Vec<Vector<Arc<Task>>>,
     /// The tasks that each account has ever had a say on, so that a conviction need not visit all 400,000.
@@ -259,7 +259,7 @@ impl Job {
             revision: 0,
             tally_round: 0,
             program: pipeline.program.digest(),
-            tasks: pipeline.stages.iter().map(|stage| blank_tasks(stage.tasks)).collect(),
+            tasks: vec![Vector::new(); pipeline.stages.len()],
             involvements: OrdSet::new(),
             earnings: OrdMap::new(),
             vouching_runs: OrdMap::new(),
@@ -313,12 +313,15 @@ impl Job {
 
     /// A task of a job that is still running.
     pub fn task(&self, id: TaskId) -> &Task {
-        &self.tasks[usize::from(id.stage)][id.index as usize]
+        assert!(self.pipeline.contains(id), "the job has no such task");
+        self.tasks[usize::from(id.stage)].get(id.index as usize).unwrap_or_else(|| &BLANK)
     }
 
     /// Every task, producers first. There are none once the job has ended.
     pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &Task)> {
-        self.pipeline.tasks().zip(self.tasks.iter().flatten().map(Arc::as_ref))
+        let stages = self.tasks.iter().zip(&self.pipeline.stages);
+        let tasks = stages.flat_map(|(begun, stage)| begun.iter().chain(repeat(&*BLANK)).take(stage.tasks as usize));
+        self.pipeline.tasks().zip(tasks.map(Arc::as_ref))
     }
 
     /// A task's name in a message for people.
@@ -373,7 +376,7 @@ impl Job {
         let pinned =
             |task: &Arc<Task>| Some(task.output.as_ref()?.root).filter(|&root| root != Root::REJECTED);
         let mut tasks = self.tasks[usize::from(stage)].focus();
-        producers.map(|index| pinned(tasks.index(index as usize))).collect::<Option<Vec<_>>>().map(manifest)
+        producers.map(|index| pinned(tasks.get(index as usize)?)).collect::<Option<Vec<_>>>().map(manifest)
     }
 
     /// Whether all that the task reads is proven. The job's own input counts as proven.
@@ -424,9 +427,4 @@ impl Job {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
         (self.program_files, self.contributions) = Default::default();
     }
-}
-
-/// Tasks that nothing has happened to. They share one allocation.
-pub(crate) fn blank_tasks(count: u32) -> Vector<Arc<Task>> {
-    std::iter::repeat_n(Arc::default(), count as usize).collect()
 }

@@ -15,7 +15,7 @@ use crate::{Job, Ledger, Refusal, Upload, dataset::DatasetId};
 /// Something of which the grid can hold only so much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resource {
-    /// Tasks of unfinished jobs. Each takes the leader 550 bytes at once, and more when it has run.
+    /// Tasks of unfinished jobs. They take memory only once their job has its turn.
     Tasks,
     /// Pieces of unfinished jobs' shuffles. Each takes the leader a bit, and the store 40 bytes.
     Pieces,
@@ -42,13 +42,21 @@ impl Resource {
     /// The k-mer job has 400,000 tasks for 20 TB of reads, and 1.6 million for 80 TB. Its plans have up to 20 million pieces.
     pub const fn bounds(self) -> Bounds {
         match self {
-            Self::Tasks => Bounds { job: 2_000_000, submitter: 2_100_000, grid: 3_000_000, assured: 100_000 },
+            Self::Tasks => Bounds { job: 2_000_000, submitter: 12_000_000, grid: 15_000_000, assured: 100_000 },
             Self::Pieces => {
                 Bounds { job: 64_000_000, submitter: 1_000_000_000, grid: 2_000_000_000, assured: 32_000_000 }
             }
             Self::ListBytes => {
                 Bounds { job: 64 << 20, submitter: 256 << 20, grid: 512 << 20, assured: 16 << 20 }
             }
+        }
+    }
+
+    /// A log of format 3 must be replayed with the refusals that it had.
+    fn bounds_in(self, format: u32) -> Bounds {
+        match self {
+            Self::Tasks if format < 4 => Bounds { submitter: 2_100_000, grid: 3_000_000, ..self.bounds() },
+            _ => self.bounds(),
         }
     }
 
@@ -124,6 +132,11 @@ fn list_bytes(files: &[InputSummary], parts: usize) -> u64 {
 }
 
 impl Ledger {
+    /// The [`Resource::Tasks`] of all uploads and jobs.
+    pub fn unfinished_tasks(&self) -> u64 {
+        self.datasets.total().load.0[Resource::Tasks as usize]
+    }
+
     /// Whether a dataset's load may go from `before` to `load`. Only what grows is checked, so an upload that was accepted can always
     /// become the job that it drafted.
     pub(crate) fn check_load(&self, owner: &str, before: Load, load: Load) -> Result<(), Refusal> {
@@ -133,7 +146,7 @@ impl Ledger {
         let sums = [before, self.datasets.of_owner(owner).load, self.datasets.total().load];
         for (at, resource) in Resource::ALL.into_iter().enumerate() {
             let [before, own, all] = sums.map(|load| load.0[at]);
-            let (wanted, bounds) = (load.0[at], resource.bounds());
+            let (wanted, bounds) = (load.0[at], resource.bounds_in(self.format()));
             let Some(more @ 1..) = wanted.checked_sub(before) else { continue };
             let allowance = if resource == Resource::Tasks { TASKS_FOR_A_JOB } else { 0 };
             if wanted - allowance > bounds.job {

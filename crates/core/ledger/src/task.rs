@@ -56,7 +56,10 @@ pub struct Task {
     pub(crate) counted_by: Vec<u32>,
 }
 
-/// Reads a job's tasks from a snapshot. Those that nothing has happened to share one allocation, as in a new job.
+/// A task that nothing has happened to. All such share this allocation.
+pub(crate) static BLANK: LazyLock<Arc<Task>> = LazyLock::new(Arc::default);
+
+/// Reads a job's tasks from a snapshot.
 pub(crate) fn read_stages<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vector<Arc<Task>>>, D::Error> {
     #[derive(Deserialize)]
     #[serde(from = "Task")]
@@ -64,7 +67,6 @@ pub(crate) fn read_stages<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vect
 
     impl From<Task> for Shared {
         fn from(task: Task) -> Self {
-            static BLANK: LazyLock<Arc<Task>> = LazyLock::new(Arc::default);
             Self(if task == **BLANK { BLANK.clone() } else { Arc::new(task) })
         }
     }

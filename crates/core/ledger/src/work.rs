@@ -45,7 +45,12 @@ impl Work<'_> {
     fn write(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
         assert!(self.job.can_finish(id), "nothing happens to a reducer before the input is closed");
         let counts = &mut self.job.stages[usize::from(id.stage)];
-        let task = Arc::make_mut(&mut self.job.tasks[usize::from(id.stage)][id.index as usize]);
+        let tasks = &mut self.job.tasks[usize::from(id.stage)];
+        if tasks.len() <= id.index as usize {
+            assert!(self.job.pipeline.contains(id), "the job has no such task");
+            tasks.extend(std::iter::repeat_n(crate::task::BLANK.clone(), id.index as usize + 1 - tasks.len()));
+        }
+        let task = Arc::make_mut(&mut tasks[id.index as usize]);
         counts.count(task, -1);
         let before = task.runs();
         change(task);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Forecast, Outage,
     forecast::ResourceNeeds,
-    params::ACTIVE_JOBS_MAX,
+    params::{ACTIVE_JOBS_MAX, ACTIVE_TASKS_OF_SUBMITTER_MAX},
     state::{Admission, Awaited, JobState, SlotPool, StageState, State, WaitReason},
 };
 
@@ -31,6 +31,11 @@ pub fn jobs_to_wait_for(ledger: &Ledger, job: &Job) -> usize {
 /// Whether there are any [`jobs_to_wait_for`]. It looks at no more jobs than it takes to tell.
 pub fn waits_for_turn(ledger: &Ledger, job: &Job) -> bool {
     jobs_ahead(ledger, job).nth(ACTIVE_JOBS_MAX - 1).is_some()
+}
+
+/// Whether the running jobs have so many tasks that one which is not active is waiting for the leader's memory.
+pub fn may_wait_for_task_room(ledger: &Ledger) -> bool {
+    ledger.unfinished_tasks() > ACTIVE_TASKS_OF_SUBMITTER_MAX
 }
 
 fn jobs_ahead<'a>(ledger: &'a Ledger, job: &Job) -> impl Iterator<Item = &'a Job> {

@@ -44,7 +44,7 @@ use std::time::Duration;
 
 pub use activity::{
     FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range,
-    waits_for_turn,
+    may_wait_for_task_room, waits_for_turn,
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};
@@ -68,6 +68,9 @@ impl Scheduler {
         let mut state = State::new(&start, ledger);
         let mut jobs: Vec<_> = ledger.running_jobs().collect();
         jobs.sort_by_key(|job| job.number);
+        jobs.iter().for_each(|job| _ = state.submitters.insert(job));
+        // Those that have begun keep the room for their tasks.
+        jobs.sort_by_key(|job| job.progress.committed == 0);
         jobs.into_iter().for_each(|job| state.open_job(job));
         step::passes::resume(&mut state, ledger);
         backstop::resume(&mut state, ledger);

@@ -226,6 +226,11 @@ pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
 /// nothing. Each active job may have an attempt on a notary that is full, so it takes 32 submitters to reach a runner's
 /// limit of 8,192 attempts.
 pub const ACTIVE_JOBS_MAX: usize = 256;
+/// The tasks of all active jobs, and of one submitter's. At the most they take the leader 4 GB.
+pub const ACTIVE_TASKS_MAX: u64 = 3_000_000;
+pub const ACTIVE_TASKS_OF_SUBMITTER_MAX: u64 = 2_000_000;
+/// Each submitter may have so many more, so that nobody's small job waits for another's large one.
+pub const ACTIVE_TASKS_ASSURED: u64 = 100_000;
 /// A job does not wait for its submitter's earlier ones if one of those is this many times as large (`policy::turns`).
 pub const PASSING_FACTOR: f64 = 8.0;
 /// Jobs fill the cores once each has one attempt to compute, and one that is being fetched or checked. A small fleet takes more,

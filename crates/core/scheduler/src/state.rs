@@ -19,6 +19,7 @@ mod runner;
 mod skew;
 mod submitters;
 mod takeover;
+mod task_room;
 mod waits;
 
 use std::{
@@ -48,6 +49,7 @@ pub(crate) use self::{
     runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
     submitters::Submitters,
     takeover::Takeover,
+    task_room::TaskRoom,
     waits::Waits,
 };
 pub use self::{admission::WaitReason, waits::Awaited};
@@ -76,6 +78,7 @@ pub(crate) struct State {
     /// Of the accounts that have lately left with outputs, whether most have stayed away.
     pub are_leavers_gone: RecentMedian<bool>,
     pub submitters: Submitters,
+    pub task_room: TaskRoom,
     /// Each submitter's, as of the last step.
     pub lanes: Vec<Vec<Lane>>,
     /// The active jobs. Those that wait for their turn are only in `submitters`.
@@ -124,6 +127,7 @@ impl State {
             cores: FleetCores::default(),
             are_leavers_gone: RecentMedian::default(),
             submitters: Submitters::default(),
+            task_room: TaskRoom::default(),
             lanes: Vec::new(),
             jobs: BTreeMap::new(),
             early_jobs: BTreeMap::new(),
@@ -184,11 +188,10 @@ impl State {
 impl State {
     /// Takes on a running job. If it is active, this marks its tasks as dirty, also when it was open already.
     pub fn open_job(&mut self, job: &Job) {
-        if !self.submitters.make_room_for(job) {
-            return;
-        }
         self.early_jobs.extend(job.is_open().then_some((job.id, job.number)));
-        if !self.submitters.insert(job) && !self.jobs.contains_key(&job.id) {
+        let has_its_turn = self.submitters.insert(job);
+        let is_active = self.jobs.contains_key(&job.id) || has_its_turn && self.task_room.take(job);
+        if !is_active {
             return;
         }
         self.jobs.entry(job.id).or_insert_with(|| JobState::new(job, self.now));
@@ -234,13 +237,12 @@ impl State {
         self.proposed.remove(&ProposalId::Fail(id));
         let involved = self.fleet.forget_job(id);
         self.send(involved, ToRunner::Forget(id));
+        self.task_room.release(id);
         // If the next job has ended too, its own event is still to come, and will pass the place on.
         let next = self.submitters.remove(id).filter(|next| !self.jobs.contains_key(next));
-        next.and_then(|next| ledger.running_job(next)).into_iter().for_each(|next| self.open_job(next));
-        self.submitters
-            .take_deferred()
-            .filter_map(|id| ledger.running_job(id))
-            .for_each(|job| self.open_job(job));
+        for job in self.task_room.take_deferred().chain(next).filter_map(|id| ledger.running_job(id)) {
+            self.open_job(job);
+        }
     }
 
     /// The ledger's jobs that are running and active, in the order of their ids.

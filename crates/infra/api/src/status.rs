@@ -187,7 +187,7 @@ pub struct Activity {
     /// The Unix time at which the grid's retention period will delete the result, if it has one.
     #[serde(default)]
     pub expires_at: Option<u64>,
-    /// The job waits until some of its submitter's earlier jobs have ended. A list of jobs does not say.
+    /// The job waits until some earlier jobs have ended. A list of jobs does not say.
     #[serde(default)]
     pub waits_for_turn: bool,
     /// The notary that last tried one of the job's tasks had too little memory for it.
@@ -242,7 +242,7 @@ impl Activity {
             ));
         }
         if self.waits_for_turn {
-            warnings.push("The job waits for its turn behind its submitter's earlier jobs. If those cannot finish, cancel them.".into());
+            warnings.push("The job waits for its turn behind earlier jobs. If those cannot finish, cancel them.".into());
         }
         warnings.extend(self.waits_for_room.map(|wait| wait.sentence().into()));
         if self.waits_for_memory {

@@ -40,6 +40,8 @@ fn unfinished_tasks_are_bounded_for_a_job_a_submitter_and_the_grid_and_a_small_j
     let mut grid = Grid::new();
     assert!(matches!(grid.open_for("ada", 1, &[3_900_000]), Err(Refusal::TooLarge { .. })));
     assert_eq!(grid.open_for("ada", 1, &[2_000_000]), Ok(()));
+    (10..15).for_each(|job| assert_eq!(grid.open_for("ada", job, &[1_999_000]), Ok(())));
+    assert_eq!(grid.open_for("bob", 15, &[2_000_000]), Ok(()));
     assert!(matches!(grid.open_for("ada", 2, &[400_000]), Err(Refusal::SubmitterFull { .. })));
     assert_eq!(grid.open_for("bob", 2, &[999_000]), Ok(()));
     assert!(matches!(grid.open_for("eve", 3, &[400_000]), Err(Refusal::GridFull { .. })));
@@ -54,6 +56,19 @@ fn unfinished_tasks_are_bounded_for_a_job_a_submitter_and_the_grid_and_a_small_j
     assert_eq!(grid.open_for("eve", 4, &[900_000]), Ok(()));
     grid.apply(Command::Abandon(JobId(1)));
     assert_eq!(grid.open_for("ada", 5, &[2_000_000]), Ok(()));
+}
+
+#[test]
+fn a_snapshot_has_no_state_for_the_tasks_of_a_job_that_has_not_begun() {
+    let snapshot_bytes = |tasks| {
+        let mut grid = Grid::new();
+        assert_eq!(grid.open_for("ada", 1, &[tasks]), Ok(()));
+        assert_eq!(grid.submit(1, &[]), Outcome::Done);
+        assert_eq!(grid.ledger.job(JobId(1)).unwrap().tasks().count(), tasks as usize);
+        postcard::to_stdvec(&grid.ledger).unwrap().len()
+    };
+    // Each task of a first stage has a byte in the job's splits.
+    assert!(snapshot_bytes(2_000_000) < snapshot_bytes(1) + 2_000_100);
 }
 
 #[test]
@@ -83,7 +98,7 @@ fn what_format_2_accepted_stays_and_counts_but_its_long_names_are_cut_once_the_d
     let cancel = |job| Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 };
     [1, 2].into_iter().for_each(|job| assert_eq!(grid.submit_files(job, 1, 1 << 20), Outcome::Done));
     grid.apply(cancel(1));
-    assert_eq!(grid.open_for(OWNER, 3, &[3_900_000]), Ok(()));
+    [3, 5, 6, 7].into_iter().for_each(|job| assert_eq!(grid.open_for(OWNER, job, &[3_900_000]), Ok(())));
     grid.apply(grid.ledger.overdue_migration().unwrap());
     grid.apply(cancel(2));
     assert!(grid.ledger.jobs().all(|job| job.inputs[0].name.len() == FILE_NAME_BYTES_MAX));

@@ -1,6 +1,6 @@
 //! Each submitter's running jobs, in the order in which they were acknowledged.
 //!
-//! Only a submitter's oldest [`ACTIVE_JOBS_MAX`] jobs are *active*. The others wait here and have no other state, so
+//! Only a submitter's oldest [`ACTIVE_JOBS_MAX`] jobs are *active*, if there is [room](super::task_room) for their tasks. The others wait here and have no other state, so
 //! however many there are, a step does not look at them and no runner hears of them. The rule depends on the ledger alone, and
 //! a job only ever moves forward. So a new leader finds the same jobs active, and no job loses its place once begun.
 //!
@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use assay_dataflow::JobId;
-use assay_ledger::{Job, Resource};
+use assay_ledger::Job;
 
 use crate::params::ACTIVE_JOBS_MAX;
 
@@ -18,10 +18,6 @@ use crate::params::ACTIVE_JOBS_MAX;
 pub(crate) struct Submitters {
     jobs: Queues,
     uploads: Queues,
-    /// The tasks of each large job in the queues.
-    large: BTreeMap<JobId, u64>,
-    /// Large jobs that are kept out of the queues, by [`Job::number`].
-    deferred: BTreeMap<u64, JobId>,
 }
 
 /// Either all acknowledged jobs, or all open uploads.
@@ -34,27 +30,6 @@ struct Queues {
 }
 
 impl Submitters {
-    /// Whether the leader has memory for this job beside the others. The ledger accepts no job for which it has not, but one
-    /// that was upgraded from format 2 may hold some. Those run one after another.
-    pub fn make_room_for(&mut self, job: &Job) -> bool {
-        let (tasks, bounds) = (job.progress.tasks, Resource::Tasks.bounds());
-        if tasks <= bounds.assured {
-            return true;
-        }
-        let others: u64 = self.large.iter().filter(|&(&id, _)| id != job.id).map(|(_, tasks)| tasks).sum();
-        if others > 0 && others + tasks > bounds.grid && !self.contains(job.id) {
-            self.deferred.insert(job.number, job.id);
-            return false;
-        }
-        self.large.insert(job.id, tasks);
-        true
-    }
-
-    /// The jobs that there was no room for, oldest first.
-    pub fn take_deferred(&mut self) -> impl Iterator<Item = JobId> + use<> {
-        std::mem::take(&mut self.deferred).into_values()
-    }
-
     /// Puts a job in its submitter's queue, unless it is there. Returns whether it is active.
     pub fn insert(&mut self, job: &Job) -> bool {
         let Queues { queues, places } = if job.is_open() { &mut self.uploads } else { &mut self.jobs };
@@ -66,7 +41,6 @@ impl Submitters {
 
     /// Removes a job or an upload. Returns the one that now has its queue's last active place, if any has.
     pub fn remove(&mut self, id: JobId) -> Option<JobId> {
-        self.large.remove(&id);
         self.uploads.remove(id).or(self.jobs.remove(id))
     }
 

@@ -42,7 +42,8 @@ pub(crate) fn follow_inputs(state: &mut State, ledger: &Ledger) {
     for (job, number) in closed.collect::<Vec<_>>() {
         state.early_jobs.remove(&job.id);
         // It has the early job's number if it took over that one's work.
-        if job.number != number || job.ending.is_some() {
+        let is_over = job.number != number || job.ending.is_some();
+        if is_over || state.jobs.contains_key(&job.id) && !state.task_room.take(job) {
             state.close_job(ledger, job.id);
         } else if state.jobs.contains_key(&job.id) {
             state.fit_to_final_pipeline(job);

@@ -97,6 +97,9 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
     if let Some(shortage) = view.jobs.get(&job.id).and_then(name_shortage) {
         reasons.insert(0, shortage.into());
     }
+    if !view.jobs.contains_key(&job.id) && assay_scheduler::may_wait_for_task_room(ledger) {
+        reasons.insert(0, "The job waits for earlier ones to end, since they have as many tasks as the grid works on at once.".into());
+    }
     reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
     for notary in
         shared.config.roster.notaries.iter().filter(|it| view.cut_off_notaries.contains(&it.peer.id))
