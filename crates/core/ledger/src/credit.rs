@@ -92,8 +92,10 @@ mod tests {
 
     #[test]
     fn a_result_counts_all_its_contributors_and_names_only_the_first() {
-        let all: Vec<_> =
-            (1..=100_000).rev().map(|it| Contribution { account: AccountId(it), points: it.into() }).collect();
+        let all: Vec<_> = (1..=100_000)
+            .rev()
+            .map(|it| Contribution { account: AccountId(it), points: it.into() })
+            .collect();
         let kept = Contributions::of(&all);
         assert_eq!((&kept.leading[..], kept.accounts, kept.points), (&all[..100], 100_000, 5_000_050_000));
     }

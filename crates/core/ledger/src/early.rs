@@ -21,8 +21,7 @@ use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload,
-    load::Load,
+    AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload, load::Load,
 };
 
 /// How many mappers the close may have to add. They can read all the parts that a job may have.

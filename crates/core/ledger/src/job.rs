@@ -10,8 +10,10 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ClosedInput, Contributions, OpenInput, OutputStatus, Publication, SealState, Submission, Taint,
-    Task, UnixTime, Upload, room::Claim, task::{BLANK, SignedRuns},
+    AccountId, ClosedInput, Contributions, OpenInput, OutputStatus, Publication, SealState, Submission,
+    Taint, Task, UnixTime, Upload,
+    room::Claim,
+    task::{BLANK, SignedRuns},
 };
 
 /// The longest name of an input file. No path is longer.
@@ -320,7 +322,8 @@ impl Job {
     /// Every task, producers first. There are none once the job has ended.
     pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &Task)> {
         let stages = self.tasks.iter().zip(&self.pipeline.stages);
-        let tasks = stages.flat_map(|(begun, stage)| begun.iter().chain(repeat(&*BLANK)).take(stage.tasks as usize));
+        let tasks =
+            stages.flat_map(|(begun, stage)| begun.iter().chain(repeat(&*BLANK)).take(stage.tasks as usize));
         self.pipeline.tasks().zip(tasks.map(Arc::as_ref))
     }
 

@@ -42,7 +42,9 @@ impl Resource {
     /// The k-mer job has 400,000 tasks for 20 TB of reads, and 1.6 million for 80 TB. Its plans have up to 20 million pieces.
     pub const fn bounds(self) -> Bounds {
         match self {
-            Self::Tasks => Bounds { job: 2_000_000, submitter: 12_000_000, grid: 15_000_000, assured: 100_000 },
+            Self::Tasks => {
+                Bounds { job: 2_000_000, submitter: 12_000_000, grid: 15_000_000, assured: 100_000 }
+            }
             Self::Pieces => {
                 Bounds { job: 64_000_000, submitter: 1_000_000_000, grid: 2_000_000_000, assured: 32_000_000 }
             }

@@ -48,7 +48,8 @@ impl Work<'_> {
         let tasks = &mut self.job.tasks[usize::from(id.stage)];
         if tasks.len() <= id.index as usize {
             assert!(self.job.pipeline.contains(id), "the job has no such task");
-            tasks.extend(std::iter::repeat_n(crate::task::BLANK.clone(), id.index as usize + 1 - tasks.len()));
+            tasks
+                .extend(std::iter::repeat_n(crate::task::BLANK.clone(), id.index as usize + 1 - tasks.len()));
         }
         let task = Arc::make_mut(&mut tasks[id.index as usize]);
         counts.count(task, -1);

@@ -8,6 +8,7 @@ use assay_ledger::{AccountId, Change, Ledger};
 use assay_protocol::ToRunner;
 use rand::Rng;
 
+pub(crate) use self::inventory::read_pages;
 use crate::{
     SchedulerEvent,
     state::{RunnerState, State},

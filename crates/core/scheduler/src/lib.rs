@@ -43,8 +43,8 @@ mod throughput;
 use std::time::Duration;
 
 pub use activity::{
-    FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range,
-    may_wait_for_task_room, waits_for_turn,
+    FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for,
+    may_wait_for_task_room, task_range, waits_for_turn,
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};
@@ -103,6 +103,8 @@ impl Scheduler {
     pub fn step(&mut self, ledger: &Ledger, now: Duration) -> Vec<Effect> {
         self.state.now = now;
         step::early::follow_inputs(&mut self.state, ledger);
+        events::read_pages(&mut self.state, ledger);
+        self.state.finish_takeover(ledger);
         step::run(&mut self.state, &mut self.rng, ledger);
         activity::renew_forecasts(&mut self.state, ledger);
         std::mem::take(&mut self.state.effects)

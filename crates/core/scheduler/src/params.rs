@@ -311,8 +311,10 @@ pub const LISTENING_LULL: Duration = millis(250);
 /// Until all runners have had time to report, a task that seems to need one may well be running. So few are
 /// handed out: in those 15 s, a sixth of what 25,000 workers can have under way.
 pub const TAKEOVER_ASSIGNMENTS_PER_SECOND: u64 = 2000;
-/// A new leader has to look at every task, which for 400,000 takes over a second. Work resumes after this many.
+/// A new leader has to look at every task that is unproven or held, which for 400,000 takes over a second. Work resumes after this many.
 pub const TAKEOVER_TASKS_PER_STEP: usize = 25_000;
+/// Pages of inventories that may wait to be read: two holders for each of 3 million outputs, in 300 MB.
+pub const TAKEOVER_UNREAD_PAGES_MAX: usize = 6000;
 /// How often in a row a worker is believed when it claims, in an inventory, to hold one output (`state::absence`).
 pub const CLAIMS_MAX: u8 = 3;
 /// The most ended jobs that a runner is told to forget in reply to one inventory. A hostile worker can invent 200,000

@@ -37,9 +37,9 @@ pub(crate) use self::{
     absence::Absence,
     admission::{Admission, FleetLoad, JobClass, Lane, Place},
     attempt::{AttemptCost, AttemptState},
-    demand::{Credibility, Demand, ReadProgress},
     census::FleetDisks,
- fleet::{FleetCores, FleetState, RunnerRank},
+    demand::{Credibility, Demand, ReadProgress},
+    fleet::{FleetCores, FleetState, RunnerRank},
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample, RecentMedian},
     pass::Pass,
@@ -199,7 +199,25 @@ impl State {
         self.throughput.open_job(job);
         // Later stages are woken by their producers, unless a previous leader has been at work.
         let is_awake = |task: &TaskId| task.stage == job.pipeline.input_stage() || job.progress.committed > 0;
-        self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
+        let awake = job.pipeline.tasks().take_while(is_awake).filter(|&task| !self.takeover.skips(job, task));
+        self.dirty.extend(awake.map(|task| (job.id, task)));
+    }
+
+    /// Ends the wait for holders once all have been heard, and wakes the skipped tasks that have none.
+    pub fn finish_takeover(&mut self, ledger: &Ledger) {
+        let Takeover { awaits_holders, unread_pages, .. } = &self.takeover;
+        if !awaits_holders || self.is_expecting_runners() || !unread_pages.is_empty() {
+            return;
+        }
+        self.takeover.awaits_holders = false;
+        for job in self.active_jobs(ledger) {
+            let stages = (0..).zip(&self.jobs[&job.id].stages);
+            for (at, stage) in stages.filter(|&(at, _)| takeover::is_wide(job, at)) {
+                let unheld = (0..).zip(&stage.tasks).filter(|(_, soft)| !soft.is_held);
+                let unheld = unheld.map(|(index, _)| TaskId::new(at, index));
+                self.dirty.extend(unheld.filter(|&id| job.task(id).proven).map(|id| (job.id, id)));
+            }
+        }
     }
 
     /// An early job's first stage has grown. Its reducers lack the new mappers' pieces.

@@ -242,7 +242,9 @@ impl Activity {
             ));
         }
         if self.waits_for_turn {
-            warnings.push("The job waits for its turn behind earlier jobs. If those cannot finish, cancel them.".into());
+            warnings.push(
+                "The job waits for its turn behind earlier jobs. If those cannot finish, cancel them.".into(),
+            );
         }
         warnings.extend(self.waits_for_room.map(|wait| wait.sentence().into()));
         if self.waits_for_memory {

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::{ActiveFormat, Format};
 use crate::{
-    AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending, Handover, Job,
-    JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired, StageCounts,
-    Taint, Task, Terms, UnixTime, Upload,
+    AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending,
+    Handover, Job, JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired,
+    StageCounts, Taint, Task, Terms, UnixTime, Upload,
     clock::Clock,
     cold_start::ColdStarts,
     dataset::{Contents, Dataset, DatasetId},

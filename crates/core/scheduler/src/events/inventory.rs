@@ -9,7 +9,7 @@ use assay_protocol::{AttemptKind, Build, FetchCapability, Holding, Inventory, To
 use rand::{Rng, RngExt};
 
 use crate::{
-    params::FORGETTINGS_MAX,
+    params::{FORGETTINGS_MAX, TAKEOVER_TASKS_PER_STEP, TAKEOVER_UNREAD_PAGES_MAX},
     policy::{claims, passes, redo::outputs, retry},
     state::{AttemptState, State},
     step::{attempts, early, prefetch},
@@ -59,6 +59,7 @@ pub(super) fn take(
         runner.call_rounds = None;
         runner.unlisted = runner.holdings().collect();
     });
+    state.takeover.unread_pages.retain(|&(runner, _)| runner != id);
     take_holdings(state, ledger, id, inventory.holding);
     let capabilities = inventory.running.into_iter().map(|capability| capability.body);
     let (prefetches, attempts): (Vec<_>, _) =
@@ -67,8 +68,25 @@ pub(super) fn take(
     take_attempts(state, ledger, id, attempts.into_iter());
 }
 
+/// Takes in a further page of an inventory. A new leader may be sent thousands at once, and reads them as it has time.
+pub(super) fn take_page(state: &mut State, ledger: &Ledger, runner: NodeId, page: Vec<Holding>) {
+    if state.is_expecting_runners() && state.takeover.unread_pages.len() < TAKEOVER_UNREAD_PAGES_MAX {
+        state.takeover.unread_pages.push_back((runner, page));
+    } else {
+        take_holdings(state, ledger, runner, page);
+    }
+}
+
+/// Reads as many of those as this step has time to follow up.
+pub(crate) fn read_pages(state: &mut State, ledger: &Ledger) {
+    for _ in 0..TAKEOVER_TASKS_PER_STEP.saturating_sub(state.dirty.len()) / Inventory::PAGE {
+        let Some((runner, page)) = state.takeover.unread_pages.pop_front() else { return };
+        take_holdings(state, ledger, runner, page);
+    }
+}
+
 /// Takes in one page. What the runner was known to hold counts as held until the last page has passed without it.
-pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
+fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
     let is_last = holdings.len() != Inventory::PAGE;
     let (mut ended, mut believed) = (BTreeSet::new(), Vec::new());
     for Holding { job: id, task, root, kept } in holdings {

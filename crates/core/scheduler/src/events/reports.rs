@@ -86,7 +86,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
             notary.call_rounds =
                 (!is_called && notary.is_notary()).then(|| notary.call_rounds.unwrap_or_default())
         }),
-        Report::Holdings(page) => inventory::take_holdings(state, ledger, runner, page),
+        Report::Holdings(page) => inventory::take_page(state, ledger, runner, page),
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {

@@ -104,6 +104,7 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     let must_wait = state.now < soft.retry_at
         || kind == AttemptKind::Restore && !soft.wants_copy && state.now < soft.absence.awaited_until
         || is_costly && state.is_expecting_runners()
+        || kind == AttemptKind::Restore && !state.takeover.unread_pages.is_empty()
         || seals::awaits_diagnosis(state, job, id, kind)
         || seals::awaits_copy_of_input(state, job, id, kind)
         || awaits_repairs(job, id, kind)

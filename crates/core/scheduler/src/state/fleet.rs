@@ -428,7 +428,8 @@ impl FleetState {
             self.rankings[at].jobs.remove(&job);
             self.rankings[at..].rotate_left(1);
         }
-        let spare: Vec<_> = (0..self.rankings.len()).filter(|&at| self.rankings[at].jobs.is_empty()).collect();
+        let spare: Vec<_> =
+            (0..self.rankings.len()).filter(|&at| self.rankings[at].jobs.is_empty()).collect();
         spare.into_iter().rev().skip(SPARE_RANKINGS_MAX).for_each(|at| _ = self.rankings.remove(at));
         let mut involved = self.involved.remove(&job).unwrap_or_default();
         involved.extend(&self.notaries);
@@ -454,13 +455,22 @@ impl FleetState {
         let (mut census, mut sizes, mut cores) = <(Census, Quantiles, Quantiles)>::default();
         for runner in self.iter() {
             census.replace(None, CensusEntry::of(runner));
-            assert!(!runner.is_busy() || self.stirred.contains(&runner.id()), "a busy runner is not reviewed");
+            assert!(
+                !runner.is_busy() || self.stirred.contains(&runner.id()),
+                "a busy runner is not reviewed"
+            );
             let is_involved = |job| self.involved.get(&job).is_some_and(|it| it.contains(&runner.id()));
-            assert!(runner.bytes_by_job().all(|(job, _)| is_involved(job)), "a runner would miss a job's end");
+            assert!(
+                runner.bytes_by_job().all(|(job, _)| is_involved(job)),
+                "a runner would miss a job's end"
+            );
         }
         for (&id, account) in self.accounts.iter().filter(|(_, account)| !account.workers.is_empty()) {
             sizes.replace(None, Some(account.workers.len() as u32));
-            cores.replace(None, self.of_account(id).map(|it| it.cores).max().filter(|_| eligible.contains(&id)));
+            cores.replace(
+                None,
+                self.of_account(id).map(|it| it.cores).max().filter(|_| eligible.contains(&id)),
+            );
         }
         assert!(
             (&census, &sizes, &cores) == (&self.census, &self.account_sizes, &self.account_cores),

@@ -77,7 +77,8 @@ mod tests {
 
     #[test]
     fn quantiles_are_those_of_a_sorted_list() {
-        let (mut rng, mut quantiles, mut values) = (StdRng::seed_from_u64(1), Quantiles::default(), Vec::new());
+        let (mut rng, mut quantiles, mut values) =
+            (StdRng::seed_from_u64(1), Quantiles::default(), Vec::new());
         for _ in 0..2000 {
             let [value, extra] = [(); 2].map(|()| f64::from(rng.random_range(0..600)));
             if rng.random_range(0..5) < 2 && !values.is_empty() {
@@ -93,7 +94,10 @@ mod tests {
             let (copies, share) = (rng.random_range(1..5), rng.random::<f64>());
             let mut all = [&values[..], &vec![extra; copies]].concat();
             all.sort_by(f64::total_cmp);
-            assert_eq!(quantiles.quantile_with(share, extra, copies), all[(all.len() as f64 * share) as usize]);
+            assert_eq!(
+                quantiles.quantile_with(share, extra, copies),
+                all[(all.len() as f64 * share) as usize]
+            );
         }
     }
 }

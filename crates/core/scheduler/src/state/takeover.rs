@@ -2,13 +2,21 @@
 //!
 //! A leader that inherits running jobs knows of no holder and no attempt. Acting at once would redo everything, so it
 //! first listens to the runners' inventories, and then hands out work at a measured pace until all have had time to return.
+//!
+//! A large job's millions of proven tasks must not hold up the few that need work. So those are left alone until their holders
+//! have been heard, and long inventories are read a few pages at each step.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use assay_ledger::{AccountId, Ledger};
-use assay_protocol::AttemptId;
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{AccountId, Job, Ledger};
+use assay_protocol::{AttemptId, Holding};
 
-use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
+use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN, TAKEOVER_TASKS_PER_STEP};
 
 /// The low bits of an attempt's id count one leader's attempts. The rest are the end of its term: an election adds one to that,
 /// and a cold start draws it afresh.
@@ -32,12 +40,21 @@ pub(crate) struct Takeover {
     adopted: BTreeSet<AttemptId>,
     /// How many attempts this leader has placed on workers.
     pub assignments: u64,
+    /// Inventories' further pages that have yet to be read, oldest first.
+    pub unread_pages: VecDeque<(NodeId, Vec<Holding>)>,
+    /// Some holders may not have been heard yet.
+    pub awaits_holders: bool,
 }
 
 /// A wait that an earlier leader began goes on, or elections in quick succession would put off every draw.
 fn wait_left(ledger: &Ledger, account: AccountId) -> Duration {
     let awaited = &ledger.handover().awaited;
     awaited.binary_search_by_key(&account, |it| it.0).map_or(assay_liveness::LEASE, |at| awaited[at].1)
+}
+
+/// Whether a stage has more tasks than a new leader looks at in one step.
+pub(super) fn is_wide(job: &Job, stage: u8) -> bool {
+    job.pipeline.stage(stage).tasks as usize > TAKEOVER_TASKS_PER_STEP
 }
 
 impl Takeover {
@@ -57,12 +74,19 @@ impl Takeover {
             predecessors: predecessors.iter().copied().map(first_attempt).collect(),
             adopted: BTreeSet::new(),
             assignments: 0,
+            unread_pages: VecDeque::new(),
+            awaits_holders: has_inherited_jobs,
         }
     }
 
     /// Whether the leader is still collecting inventories, and so must not act yet.
     pub fn is_listening(&self, now: Duration) -> bool {
         now < self.listen_until
+    }
+
+    /// Whether a task is left alone for now, unless something happens to it.
+    pub fn skips(&self, job: &Job, id: TaskId) -> bool {
+        self.awaits_holders && is_wide(job, id.stage) && job.task(id).proven
     }
 
     pub fn hear_inventory(&mut self, now: Duration) {

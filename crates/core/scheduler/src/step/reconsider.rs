@@ -130,9 +130,9 @@ fn set_wants_inputs(state: &mut State, job: &Job, id: TaskId, wants: bool) {
     if job.pipeline.shuffled_from(id.stage).is_none() || stage.wanting == u32::from(wants) {
         let lacks_holder =
             |&producer: &TaskId| !soft.task(producer).is_held || soft.task(producer).wants_copy;
-        state
-            .dirty
-            .extend(job.pipeline.producers(id).filter(lacks_holder).map(|producer| (job.id, producer)));
+        let woken =
+            job.pipeline.producers(id).filter(lacks_holder).filter(|&it| !state.takeover.skips(job, it));
+        state.dirty.extend(woken.map(|producer| (job.id, producer)));
     }
 }
 

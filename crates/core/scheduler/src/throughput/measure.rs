@@ -4,7 +4,10 @@
 //! attributed to them in proportion to their rates. No worker owes an output that a notary holds, since its readers
 //! can always fetch it there.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
@@ -90,6 +93,9 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     let is_held_back = !job.feeds_a_shuffle(stage) && inflow::is_link_scarce(state);
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
+        if state.task(job.id, id).holders.is_empty() {
+            continue;
+        }
         let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
@@ -243,6 +249,7 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
             .sum(),
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>().min(credible) / total_rate,
         typical_load_s: middle.map_or(0.0, |middle| *loads.select_nth_unstable_by(middle, f64::total_cmp).1),
-        idle: (at_rest + working().filter(|it| estimate::is_idle(state, it) && !is_copying(it)).count()) as u32,
+        idle: (at_rest + working().filter(|it| estimate::is_idle(state, it) && !is_copying(it)).count())
+            as u32,
     }
 }

@@ -42,7 +42,8 @@ fn start_timings(state: &mut State, reviewed: &BTreeSet<NodeId>) {
             && worker.uplink.is_due_for_timing(state.date(), state.throughput.fleet().typical_rate)
     };
     // The longest here go first, so that a stream of new keys keeps nobody waiting.
-    let mut due: Vec<_> = state.fleet.those(reviewed).filter(is_due).map(|it| (it.arrival, it.id())).collect();
+    let mut due: Vec<_> =
+        state.fleet.those(reviewed).filter(is_due).map(|it| (it.arrival, it.id())).collect();
     due.sort();
     let mut due = due.into_iter().map(|(_, worker)| worker);
     for notary in free_places(state) {
@@ -91,7 +92,12 @@ fn free_places(state: &State) -> Vec<NodeId> {
             all.min(notary.slots(SlotPool::Notary) as usize).saturating_sub(taken),
         )
     };
-    state.fleet.notaries().filter(|it| it.serves(SlotPool::Notary) && !it.is_cut_off()).flat_map(places).collect()
+    state
+        .fleet
+        .notaries()
+        .filter(|it| it.serves(SlotPool::Notary) && !it.is_cut_off())
+        .flat_map(places)
+        .collect()
 }
 
 /// Takes a notary's finding, if it was asked for one. A worker that sent nothing is not asked again for a day either.

@@ -66,7 +66,11 @@ impl Capacity {
         let sessions_max =
             shared.config.lab.sessions_max.map_or(sessions_max, |it| sessions_max.min(it.into()));
         shared.metrics.sessions_max.set(sessions_max as i64);
-        Self { sessions_max: sessions_max as usize, has_said_full: AtomicBool::new(false), returns: Mutex::new(Returns(Instant::now())) }
+        Self {
+            sessions_max: sessions_max as usize,
+            has_said_full: AtomicBool::new(false),
+            returns: Mutex::new(Returns(Instant::now())),
+        }
     }
 }
 
@@ -132,7 +136,8 @@ mod tests {
     /// The most tries in any minute after the first, if so many come at once and do as they are told for three hours.
     fn busiest_minute(workers: usize) -> u32 {
         let (start, mut minutes) = (Instant::now(), [0; 180]);
-        let (mut returns, mut due) = (Returns(start), BinaryHeap::from(vec![Reverse(Duration::ZERO); workers]));
+        let (mut returns, mut due) =
+            (Returns(start), BinaryHeap::from(vec![Reverse(Duration::ZERO); workers]));
         while let Some(Reverse(now)) = due.pop()
             && let Some(tries) = minutes.get_mut(now.as_secs() as usize / 60)
         {

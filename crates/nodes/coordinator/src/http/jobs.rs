@@ -74,7 +74,8 @@ pub async fn status(
     let mut status = report::status(job, &shared);
     let is_inactive = job.ending.is_none() && !shared.view().jobs.contains_key(&id);
     status.activity.waits_for_turn = is_inactive
- && (assay_scheduler::may_wait_for_task_room(&ledger) || assay_scheduler::waits_for_turn(&ledger, job));
+        && (assay_scheduler::may_wait_for_task_room(&ledger)
+            || assay_scheduler::waits_for_turn(&ledger, job));
     Ok(Json(status))
 }
 

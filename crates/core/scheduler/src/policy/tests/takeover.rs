@@ -6,7 +6,7 @@ use assay_ledger::Change;
 use assay_protocol::{FetchCapability, Holding, Inventory, Prefetch, Report, ToRunner};
 
 use super::*;
-use crate::{ACTIVE_JOBS_MAX, Effect, Scheduler, SchedulerEvent};
+use crate::{ACTIVE_JOBS_MAX, Effect, Scheduler, SchedulerEvent, params::TAKEOVER_TASKS_PER_STEP};
 
 const SIDE_INPUT: PieceRef = PieceRef { hash: Hash([2; 32]), bytes: 10 * MB };
 const DATE: u64 = 1000;
@@ -228,4 +228,86 @@ fn work_that_is_brought_for_a_job_beyond_the_active_ones_is_set_aside_and_done_a
     let assigned = mappers_assigned(&grid.run_for(40));
     let again = [(0, AttemptKind::Restore), (1, AttemptKind::Produce)];
     assert!(again.iter().all(|attempt| assigned.contains(attempt)), "{assigned:?}");
+}
+
+impl Grid {
+    /// Submits a job whose last stage has so many tasks.
+    fn submit(&mut self, job: u64, owner: &str, tasks: u32) {
+        let (job, mut pipeline) = (JobId(job), pipeline(1, [ProofMethod::FullAudit(0); 3]));
+        pipeline.stages.truncate(1);
+        (pipeline.parts, pipeline.stages[0].tasks) = (0, tasks);
+        pipeline.stages[0].extras = vec![Extra::File("{}".into())];
+        let upload = Upload { job, key: job.to_string(), owner: owner.into(), ..upload(&pipeline) };
+        self.apply(Command::Open(upload.into()));
+        self.apply(Command::Submit(
+            Submission::bare(job, pipeline, Vec::new(), AuditPolicy::Fixed(0.0)).into(),
+        ));
+    }
+
+    fn cancel(&mut self, job: u64) {
+        self.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+    }
+
+    fn active(&self) -> Vec<u64> {
+        self.scheduler.activity().jobs.into_keys().map(|job| job.0).collect()
+    }
+}
+
+#[test]
+fn jobs_that_the_leader_has_no_memory_for_wait_in_order_and_only_small_ones_pass_them() {
+    let mut grid = Grid::new();
+    grid.submit(2, "ada", 1_500_000);
+    grid.submit(3, "ada", 600_000);
+    grid.submit(4, "ada", 200_000);
+    grid.submit(5, "bob", 200_000);
+    grid.submit(6, "eve", 1_400_000);
+    grid.submit(7, "bob", 200_000);
+    grid.submit(8, "ada", 1_000);
+    assert_eq!(grid.active(), [2, 5, 8]);
+    grid.fail_over();
+    assert_eq!(grid.active(), [2, 5, 8]);
+    grid.cancel(6);
+    assert_eq!(grid.active(), [2, 5, 7, 8]);
+    grid.cancel(2);
+    assert_eq!(grid.active(), [3, 4, 5, 7, 8]);
+}
+
+/// A job whose first stage is wide, and proven but for its last task. Worker 0 made it all.
+fn wide_and_nearly_proven() -> (Grid, Vec<Holding>) {
+    const TASKS: u32 = TAKEOVER_TASKS_PER_STEP as u32 + 2;
+    let mut pipeline = pipeline(TASKS, [ProofMethod::FullAudit(0); 3]);
+    pipeline.stages.remove(1);
+    (pipeline.stages[1].tasks, pipeline.stages[1].edge) = (TASKS.div_ceil(1000), Edge::FanIn);
+    let mut fixture = Fixture::new(pipeline);
+    let hold = |index| {
+        let task = TaskId::new(0, index);
+        fixture.commit(0, task, 1);
+        fixture.log_draw(task, &[]);
+        assert!(fixture.job.task(task).proven);
+        Holding { job: JOB, task, root: fixture.root(task), kept: None }
+    };
+    let holdings = (0..TASKS - 1).map(hold).collect();
+    let scheduler = Grid::leader(1, &fixture.ledger);
+    let mut grid = Grid { ledger: fixture.ledger, scheduler, term: 1, now: Duration::ZERO };
+    grid.fail_over();
+    (grid, holdings)
+}
+
+#[test]
+fn a_new_leader_begins_with_the_unproven_tasks_and_restores_only_what_no_page_lists() {
+    let (mut grid, mut holdings) = wide_and_nearly_proven();
+    let (unproven, lost) = (TaskId::new(0, holdings.len() as u32), holdings.swap_remove(7).task);
+    assert!(grid.scheduler.state.dirty.len() < 100);
+    grid.join(0, DISK_BYTES, Vec::new(), holdings[..Inventory::PAGE].to_vec());
+    grid.join(1, DISK_BYTES, Vec::new(), Vec::new());
+    holdings.chunks(Inventory::PAGE).skip(1).for_each(|page| grid.report(0, Report::Holdings(page.to_vec())));
+    let mut assigned = |span_s, wanted| -> Vec<_> {
+        let of_kind = |effect| match effect {
+            Effect::Assign { assignment, .. } if assignment.kind == wanted => Some(assignment.task),
+            _ => None,
+        };
+        grid.run_for(span_s).into_iter().filter_map(of_kind).collect()
+    };
+    assert_eq!(assigned(1, AttemptKind::Produce).first(), Some(&unproven));
+    assert_eq!(assigned(5, AttemptKind::Restore), [lost]);
 }
