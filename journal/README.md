@@ -117,6 +117,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
 | [failover](failover.md) | Trying the next server: clients and notaries ask a second one as well, and workers ask it instead. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of them connecting at once cost the grid its leader. |
+| [large-fleets](large-fleets.md) | 100,000 workers, ten million queued tasks, and a surge of ten times what a grid holds. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
 
