@@ -298,8 +298,10 @@ pub const TICK_EACH: Duration = Duration::from_micros(20);
 pub const IDLE_REVIEWED_PER_TICK: usize = 512;
 /// So many rankings outlive their jobs. Making one visits the whole fleet, and keeping one costs a little at each change.
 pub const SPARE_RANKINGS_MAX: usize = 2;
-/// A stage's quotas are worked out among the first workers of its ranking that have room for all its tasks, but at least so many.
-pub const APPORTIONED_AMONG_MIN: usize = 4096;
+/// A stage's quotas and passes are worked out among the first workers that have room for all of it, but at least so many.
+pub const PLANNED_AMONG_MIN: usize = 4096;
+/// With so many times its size in room, a shuffle fills not even the disks behind the fastest lines.
+pub const AMPLE_ROOM_FACTOR: f64 = 16.0;
 /// Source updates are spaced by this much for each reader: 2,000 readers get five a second, however much happens.
 pub const UPDATE_GAP_PER_READER: Duration = Duration::from_micros(100);
 /// A full audit leaves a holder for each auditor. Readers need no more than a few to choose from.

@@ -13,7 +13,10 @@ use assay_protocol::{AttemptKind, PieceRange};
 
 use super::{estimate, shares};
 use crate::{
-    params::{PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX, SAMPLES_TRUSTED},
+    params::{
+        AMPLE_ROOM_FACTOR, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX, PLANNED_AMONG_MIN,
+        SAMPLES_TRUSTED,
+    },
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -103,8 +106,8 @@ struct Holder {
     rate: f64,
 }
 
-/// The workers that can run a mapper.
-fn holders(state: &State, job: &Job, mappers: u8, reducers: u8) -> Vec<Holder> {
+/// The workers that can run a mapper, or enough of a large fleet to show that it has room to spare.
+fn holders(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes: f64) -> Vec<Holder> {
     let split_bytes = estimate::input_bytes(state, job, mappers);
     let reducer_bytes = estimate::cost(state, job, TaskId::new(reducers, 0), AttemptKind::Produce).disk;
     // Auditors are drawn whatever their disks hold, and an audit that finds no room goes to a notary.
@@ -120,7 +123,15 @@ fn holders(state: &State, job: &Job, mappers: u8, reducers: u8) -> Vec<Holder> {
         })
     };
     let workers = state.fleet.iter().filter(|it| !it.is_notary() && !it.is_over_limit);
-    workers.filter(|it| it.can_run(&job.pipeline)).filter_map(holder).collect()
+    let (mut holders, mut room_bytes) = (Vec::new(), 0.0);
+    for holder in workers.filter(|it| it.can_run(&job.pipeline)).filter_map(holder) {
+        room_bytes += holder.room_bytes;
+        holders.push(holder);
+        if holders.len() >= PLANNED_AMONG_MIN && room_bytes >= AMPLE_ROOM_FACTOR * shuffle_bytes {
+            break;
+        }
+    }
+    holders
 }
 
 /// How many reducers a pass may have.
@@ -139,9 +150,9 @@ struct Widths {
 /// makes more passes, each of which sends the input and runs the mappers again. This weighs the two.
 fn widths(state: &State, job: &Job, mappers: u8) -> Option<Widths> {
     let reducers = job.pipeline.shuffled_to(mappers)?;
-    let mut holders = holders(state, job, mappers, reducers);
     let reducer_bytes = estimate::input_bytes(state, job, reducers).max(1) as f64;
     let shuffle_bytes = reducer_bytes * f64::from(reducer_count(job, mappers));
+    let mut holders = holders(state, job, mappers, reducers, shuffle_bytes);
     let pass_s = overhead_s(state, job, mappers, reducers);
 
     // The disks fill in this order, as each line is given a longer time's worth of bytes.

@@ -15,7 +15,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::{estimate, eviction, passes, reach, shuffle};
 use crate::{
-    params::{APPORTIONED_AMONG_MIN, MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
+    params::{MAPPERS_AT_ONCE, PLANNED_AMONG_MIN, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
 };
 
@@ -90,7 +90,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         let line = Line::of(state, job, stage, worker);
         least_room += room(least, &line);
         workers.push(line);
-        if workers.len() >= APPORTIONED_AMONG_MIN && least_room >= f64::from(queued) {
+        if workers.len() >= PLANNED_AMONG_MIN && least_room >= f64::from(queued) {
             break;
         }
     }

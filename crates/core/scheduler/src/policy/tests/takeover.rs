@@ -284,7 +284,7 @@ fn wide_and_nearly_proven() -> (Grid, Vec<Holding>) {
         fixture.commit(0, task, 1);
         fixture.log_draw(task, &[]);
         assert!(fixture.job.task(task).proven);
-        Holding { job: JOB, task, root: fixture.root(task), kept: None }
+        Holding { job: JOB, task, root: fixture.root(task), kept: Default::default() }
     };
     let holdings = (0..TASKS - 1).map(hold).collect();
     let scheduler = Grid::leader(1, &fixture.ledger);
