@@ -10,4 +10,4 @@
 - **What was considered,** and not built. The close could begin afresh with more reducers. But an honest mapper's early answer for the same parts would then be a false answer for the new plan, and could convict it, unless commitments also named the plan.
   Or no work could begin before every source has finished, which gives up the work during the upload for all jobs with sources.
 - **Test:** `a_small_source_that_ends_first_leaves_a_large_job_enough_reducers`, which is expected to fail.
-- **Meanwhile:** start a large source first.
+- **Meanwhile:** give `job open` an `--input-size`, which plans the reducers for the whole input.

@@ -118,6 +118,11 @@ impl Ledger {
         self.open_upload(id).ok().map(|(_, open)| &open.upload)
     }
 
+    /// What an open upload has asked of the store.
+    pub fn upload_terms(&self, id: JobId) -> Option<&Terms> {
+        self.open_upload(id).ok().map(|(_, open)| &open.terms)
+    }
+
     /// Every open upload.
     pub fn uploads(&self) -> impl Iterator<Item = &Upload> {
         self.datasets.uploads().iter().filter_map(|&id| self.upload(id))

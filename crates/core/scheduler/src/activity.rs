@@ -67,6 +67,8 @@ pub struct FleetActivity {
     pub typical_uplink: u64,
     /// The median worker's disk.
     pub typical_disk_bytes: u64,
+    /// The largest disk of any runner.
+    pub largest_disk_bytes: u64,
     /// What the notaries' links carry together, in bytes a second.
     pub notary_rate: u64,
     /// Notaries that take work.
@@ -153,10 +155,12 @@ impl FleetActivity {
             typical_uplink: state.throughput.fleet().typical_rate as u64,
             notary_rate: state.throughput.fleet().notary_rate as u64,
             typical_disk_bytes: state.disks.median_bytes,
+            largest_disk_bytes: state.disks.largest_bytes,
             jobs,
             ..Self::default()
         };
         for notary in state.fleet.notaries() {
+            activity.largest_disk_bytes = activity.largest_disk_bytes.max(notary.disk_bytes);
             if notary.suspect_since.is_none() {
                 activity.notary_builds.insert(notary.id(), notary.build.clone());
             }

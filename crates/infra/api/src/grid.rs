@@ -28,7 +28,11 @@ pub struct Fleet {
     /// The median worker's uplink. It is a guess until a large job has had the lines timed.
     pub uplink_bytes_per_second: u64,
     /// The disk that the median worker offers. Tasks are planned to fit it.
+    #[serde(default)]
     pub disk_bytes: u64,
+    /// The most that any worker or notary could give one task.
+    #[serde(default)]
+    pub largest_disk_bytes: u64,
     /// How well the workers can reach each other.
     pub reach: FleetReach,
     /// The pieces that notaries have passed between workers that could not connect, since the leader was elected.

@@ -71,6 +71,9 @@ pub struct Upload {
     /// The work that has begun on it, if any.
     #[serde(default)]
     pub early: Option<EarlyWork>,
+    /// For an upload with sources: the [`UploadRoom::input_bytes`] that it was opened with.
+    #[serde(default)]
+    pub input_bytes: u64,
     /// Where to send the parts, and the capability to show there.
     pub admission: Admission,
 }

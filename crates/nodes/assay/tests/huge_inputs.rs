@@ -55,3 +55,42 @@ fn up_to_thirty_terabytes_are_cut_into_parts_that_the_grid_takes() {
         }
     }
 }
+
+#[test]
+fn up_to_a_hundred_terabytes_of_fastq_make_tasks_that_fit_the_volunteers_disks() {
+    let (params, free) = (Params::default(), Overrides::default());
+    let fleets = [(0, 20), (500, 20), (2000, 20), (100_000, 20), (800, 12)];
+    for ((workers, gigabytes), terabytes) in
+        fleets.into_iter().flat_map(|it| [1, 20, 60, 100].map(|size| (it, size)))
+    {
+        let disk_bytes = gigabytes * 1_000_000_000;
+        let offered = (workers > 0).then_some(disk_bytes);
+        let fleet = FleetSize { workers, cores: 4 * workers, lines_per_link: 500, disk_bytes: offered };
+        let bases = plan::estimate_bases(terabytes * TERABYTE, b"@");
+        let draft = plan::draft(params, bases, fleet, free).pipeline;
+        let sizes = parts(bases, plan::cutting(&draft, bases, 0, 1));
+        let mut plans = vec![(plan::finish(&draft, free, &sizes), sizes)];
+        let draft = plan::draft_for_declared(params, bases, fleet, free);
+        for streams in [1, 1024] {
+            let cutting = plan::cutting_for_declared(&draft, bases, streams);
+            let sizes = parts(bases / streams as u64, cutting).repeat(streams);
+            plans.push((plan::finish_for_pipes(&draft, params, fleet, free, &sizes), sizes));
+        }
+        let early = plan::early(&draft, params, fleet, free, plan::InputSize::Declared(bases)).unwrap();
+        let [ceiling, reducers] = [0, 1].map(|stage| u64::from(early.pipeline.stage(stage).tasks));
+        let pieces_max = assay_ledger::Resource::Pieces.bounds().job;
+        assert!(ceiling * reducers <= pieces_max && early.split_bytes * 7 < disk_bytes);
+        for (way, (pipeline, sizes)) in plans.into_iter().enumerate() {
+            let [mappers, reducers] = [0, 1].map(|stage| u64::from(pipeline.stage(stage).tasks));
+            let case = format!("{terabytes} TB, {fleet:?}, way {way}: {mappers} by {reducers}");
+            assert!(sizes.iter().all(|&size| size <= PART_BYTES_MAX), "{case}");
+            assert_eq!(pipeline.validate(), Ok(()), "{case}");
+            assert!(mappers * reducers <= pieces_max, "{case}");
+            // A mapper takes 1.8 bytes for each base, and a reducer 0.9.
+            assert!(
+                bases / mappers * 18 / 10 < disk_bytes && bases / reducers * 9 / 10 < disk_bytes,
+                "{case}"
+            );
+        }
+    }
+}

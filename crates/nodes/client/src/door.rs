@@ -10,6 +10,8 @@ use crate::{Error, notaries::RECHECK_EVERY};
 pub struct RoomOptions {
     /// Whether the input is to stay as a dataset when the job ends.
     pub keep_input: bool,
+    /// About how many bytes the pipes, sources and files will bring, where that cannot be measured. Reads count as plain FASTQ.
+    pub declared_bytes: Option<u64>,
     /// The room to claim for the result, in place of the grid's estimate.
     pub result_bytes: Option<u64>,
 }

@@ -1,15 +1,22 @@
 //! Planning a job's pipeline from its input: the interface, and its implementations for k-mer counting and for
 //! users' pipelines.
 
+use anyhow::{bail, ensure};
 use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
-use assay_dataflow::Pipeline;
+use assay_dataflow::{PARTS_MAX, Pipeline};
 use assay_program::{CutOptions, ProgramFile};
 use assay_sandbox::{StoredSide, UserPipeline};
 use assay_tidewater::{Params, plan};
+use indicatif::DecimalBytes;
 
 /// A file's size, unless it is a pipe, and its first byte if it has one.
 pub type InputSample = (Option<u64>, Vec<u8>);
+
+/// How the planner is told that the input's size is not known.
+pub(crate) const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
+/// So many bases are stored in so many bytes. The reads' lengths add about a tenth.
+const LIKELY_PACKING: (u64, u64) = (40, 11);
 
 /// Chooses the pipeline for one kind of job.
 ///
@@ -22,6 +29,16 @@ pub trait JobPlanner: Send + Sync {
     /// How to cut the input into parts. It must depend only on the arguments, so that a resumed upload is cut as
     /// before.
     fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> CutOptions;
+
+    /// As [`draft`](Self::draft), for an input whose size is only its submitter's word.
+    fn draft_for_declared(&self, declared: &[InputSample], fleet: Fleet) -> Pipeline {
+        self.draft(declared, fleet)
+    }
+
+    /// As [`cutting`](Self::cutting), for such an input with so many pipes.
+    fn cutting_for_declared(&self, draft: &Pipeline, declared: &[InputSample], _pipes: usize) -> CutOptions {
+        self.cutting(draft, declared)
+    }
 
     /// Puts the parts in the order in which the job reads them. The order must depend only on `parts`.
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
@@ -101,6 +118,14 @@ impl JobPlanner for TidewaterPlanner {
         plan::cutting(draft, bases(input), pipes(input), 1)
     }
 
+    fn draft_for_declared(&self, declared: &[InputSample], fleet: Fleet) -> Pipeline {
+        plan::draft_for_declared(self.params, bases(declared), narrow(fleet), self.widths)
+    }
+
+    fn cutting_for_declared(&self, draft: &Pipeline, declared: &[InputSample], pipes: usize) -> CutOptions {
+        plan::cutting_for_declared(draft, bases(declared), pipes)
+    }
+
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
         plan::interleave(parts, |part| part.bytes)
     }
@@ -118,9 +143,8 @@ impl JobPlanner for TidewaterPlanner {
         bases(input) / 4 / 3
     }
 
-    /// The reads' lengths add about a tenth.
     fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
-        bases(input) / 40 * 11
+        bases(input) / LIKELY_PACKING.0 * LIKELY_PACKING.1
     }
 
     fn choices(&self) -> String {
@@ -138,6 +162,52 @@ pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
 /// An estimate of the bases in the files. Pipes count as empty.
 pub(crate) fn bases(input: &[InputSample]) -> u64 {
     input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
+}
+
+/// The bases that an upload was declared to have, if it has asked for this much room.
+pub(crate) fn declared_bases(likely_stored_bytes: u64) -> Option<u64> {
+    Some((likely_stored_bytes / LIKELY_PACKING.1).saturating_mul(LIKELY_PACKING.0)).filter(|&bases| bases > 0)
+}
+
+/// A declared size as the planner sees it: like one plain file.
+pub(crate) fn declared_sample(bytes: u64) -> InputSample {
+    (Some(bytes), Vec::new())
+}
+
+/// Refuses an input that will store about `bytes`, if its job could never run. Otherwise that would show only after its upload.
+pub(crate) fn check_size(
+    draft: &Pipeline,
+    cutting: CutOptions,
+    bytes: u64,
+    fleet: Fleet,
+) -> anyhow::Result<()> {
+    let is_built_in = draft.program.attachments.is_empty();
+    let part_bytes = cutting.part_bytes as u64;
+    if bytes / part_bytes > PARTS_MAX.into() {
+        let part_bytes_max = if is_built_in { part_bytes } else { assay_sandbox::PART_BYTES_MAX };
+        let advice = match bytes.div_ceil(u64::from(PARTS_MAX) / 32 * 31) {
+            enough if enough <= part_bytes_max => {
+                format!("Set `part_bytes = {enough}` or more, under [input]")
+            }
+            _ => "Divide it among several jobs, or give --input-size if it is smaller than it seems".into(),
+        };
+        bail!(
+            "the input would be over the {PARTS_MAX} parts that a job may have, at {} each. {advice}",
+            DecimalBytes(part_bytes)
+        );
+    }
+    Pipeline { parts: (bytes / part_bytes) as u32, ..draft.clone() }.validate()?;
+    let first = draft.stage(draft.input_stage());
+    let each = bytes / u64::from(first.tasks);
+    // A grid without volunteers says nothing of those who will come.
+    ensure!(
+        fleet.workers == 0 || fleet.largest_disk_bytes == 0 || each <= fleet.largest_disk_bytes,
+        "each task of the stage \"{}\" would read {}, and no worker or notary has a disk of over {}. Give the stage more tasks",
+        first.name,
+        DecimalBytes(each),
+        DecimalBytes(fleet.largest_disk_bytes)
+    );
+    Ok(())
 }
 
 /// A dataset as the planner sees it: like FASTA with as many bases.

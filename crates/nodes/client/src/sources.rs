@@ -1,6 +1,6 @@
 //! Submitting a k-mer job from several machines at once: open it, add each source's files, and close it.
 //!
-//! Nobody knows the input's size until the close, so the job is planned as for a pipe. A source resumes as a submission
+//! Nobody can measure the input until the close, so the job is planned as for a pipe. A source resumes as a submission
 //! does, by cutting its files again and skipping the parts that are saved.
 
 use std::collections::BTreeMap;
@@ -16,13 +16,10 @@ use indicatif::ProgressBar;
 use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
-    plan::{InputSample, bases, pipes},
+    plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_bases, declared_sample, pipes},
     submit::ReadOptions,
     upload::{EarlyWork, Uploader},
 };
-
-/// How the planner is told that the input's size is not known.
-const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
 
 impl Client {
     /// Opens an upload that has this many sources. The same key finds the same upload.
@@ -33,12 +30,24 @@ impl Client {
         key: String,
         room: RoomOptions,
     ) -> anyhow::Result<JobId> {
-        let draft =
-            TidewaterPlanner { params, ..Default::default() }.draft(UNKNOWN_SIZE, self.fleet().await?);
+        let (planner, fleet) = (TidewaterPlanner { params, ..Default::default() }, self.fleet().await?);
+        let declared = Vec::from_iter(room.declared_bytes.map(declared_sample));
+        let expected_bytes = planner.guess_stored_bytes(&declared);
+        let draft = if declared.is_empty() {
+            planner.draft(UNKNOWN_SIZE, fleet)
+        } else {
+            planner.draft_for_declared(&declared, fleet)
+        };
+        let input_bytes = planner.likely_stored_bytes(&declared);
+        check_size(&draft, planner.cutting_for_declared(&draft, &declared, 1), input_bytes, fleet)?;
         let fingerprint = Hash::of_value("assay sources", &sources);
-        let room =
-            UploadRoom { keep_input: room.keep_input, result_bytes: room.result_bytes, ..Default::default() };
-        let opening = NewUpload { key, fingerprint, draft, expected_bytes: 0, sources, room };
+        let room = UploadRoom {
+            keep_input: room.keep_input,
+            input_bytes,
+            result_bytes: room.result_bytes,
+            ..Default::default()
+        };
+        let opening = NewUpload { key, fingerprint, draft, expected_bytes, sources, room };
         Ok(when_admitted(&ProgressBar::hidden(), || self.open_upload(&opening)).await?.id)
     }
 
@@ -63,7 +72,11 @@ impl Client {
         let input = self.measured(input, options, progress).await?;
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
         let samples = input.samples();
-        let cutting = plan::cutting(&upload.draft, bases(&samples), pipes(&samples), sources.len());
+        let declared_bases = declared_bases(upload.input_bytes);
+        let cutting = match declared_bases {
+            Some(bases) => plan::cutting_for_declared(&upload.draft, bases, pipes(&samples) * sources.len()),
+            None => plan::cutting(&upload.draft, bases(&samples), pipes(&samples), sources.len()),
+        };
 
         let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);
         let work = EarlyWork {
@@ -73,6 +86,7 @@ impl Client {
             fleet: self.fleet().await?,
             samples: &input.samples(),
             sources: Some(sources.len() as u32),
+            declared_bases,
             saved: &uploader.saved,
             progress,
         };

@@ -17,7 +17,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, CutError, Program};
+use assay_program::{Catalog, CutError, CutOptions, Program};
 use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
@@ -25,7 +25,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{set_length, warn},
-    plan::{InputSample, pipes, sample_of},
+    plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
 };
@@ -94,7 +94,27 @@ impl JobRequest {
 
     /// All that the job reads, as its planner needs to know it.
     fn samples(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
-        self.datasets.iter().map(|it| sample_of(&it.dataset)).chain(uploaded.samples()).collect()
+        self.datasets.iter().map(|it| sample_of(&it.dataset)).chain(self.sizes_of(uploaded)).collect()
+    }
+
+    /// What is uploaded, as measured or as declared.
+    fn sizes_of(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
+        self.room.declared_bytes.map_or_else(|| uploaded.samples(), |bytes| vec![declared_sample(bytes)])
+    }
+
+    fn draft(&self, samples: &[InputSample], fleet: Fleet) -> Pipeline {
+        match self.room.declared_bytes {
+            Some(_) => self.plan.draft_for_declared(samples, fleet),
+            None => self.plan.draft(samples, fleet),
+        }
+    }
+
+    fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
+        let samples = self.samples(uploaded);
+        match self.room.declared_bytes {
+            Some(_) => self.plan.cutting_for_declared(draft, &samples, pipes(&uploaded.samples())),
+            None => self.plan.cutting(draft, &samples),
+        }
     }
 }
 
@@ -124,7 +144,7 @@ impl Client {
             repeats::check_datasets(&request.datasets, &[])?;
         }
         let samples = request.samples(&measured);
-        let mut draft = valid(plan.draft(&samples, fleet))?;
+        let mut draft = valid(request.draft(&samples, fleet))?;
         let packings =
             request.datasets.iter().flat_map(|it| &it.packed_by).filter(|by| by.name == draft.program.name);
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
@@ -136,11 +156,17 @@ impl Client {
             None
         };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
-        let expected_bytes = plan.guess_stored_bytes(&measured.samples()).max(request.datasets.len() as u64);
+        let uploaded = request.sizes_of(&measured);
+        let attached_bytes = plan.likely_stored_bytes(&[]);
+        if pipes(&samples) == 0 {
+            let bytes = plan.likely_stored_bytes(&uploaded) - attached_bytes;
+            check_size(&draft, request.cutting(&draft, &measured), bytes, fleet)?;
+        }
+        let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
             keep_input: request.room.keep_input,
-            input_bytes: plan.likely_stored_bytes(&measured.samples()),
+            input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
         };
         let mut opening =
@@ -162,7 +188,7 @@ impl Client {
             Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
             Err(error) if upload.submitted_input.is_some() => Err(error),
             // A pipe that ends in the middle of a record is more likely a broken download than a malformed file.
-            Err(error) if is_malformed(&error) && pipes(&samples) == 0 => {
+            Err(error) if is_malformed(&error) && pipes(&measured.samples()) == 0 => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
                 let _ = self.abandon_upload(upload.id).await;
                 Err(error)
@@ -181,7 +207,11 @@ impl Client {
         progress: &ProgressBar,
     ) -> anyhow::Result<Upload> {
         let refusal = match when_admitted(progress, || self.open_upload(opening)).await {
-            Err(Error::Refused(problem)) if problem.cause == Cause::Conflict => Error::Refused(problem),
+            Err(Error::Refused(problem))
+                if problem.cause == Cause::Conflict && request.room.declared_bytes.is_none() =>
+            {
+                Error::Refused(problem)
+            }
             upload => return Ok(upload?),
         };
         let (limit, room, guess) = if is_no_room(&refusal) {
@@ -244,11 +274,12 @@ impl Client {
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
         let JobRequest { plan, key, options, name, datasets, .. } = request;
-        let samples = &request.samples(input);
+        let declared_bases = request.room.declared_bytes.map(|bytes| bases(&[declared_sample(bytes)]));
+        let samples = &if declared_bases.is_some() { UNKNOWN_SIZE.into() } else { request.samples(input) };
         let arrange = |uploaded: Vec<_>| {
             plan.arrange(datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
         };
-        let cutting = plan.cutting(&upload.draft, samples);
+        let cutting = request.cutting(&upload.draft, input);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
             let MeasuredInput::Files(files) = input else { return Ok(()) };
@@ -271,6 +302,7 @@ impl Client {
                     fleet,
                     samples,
                     sources: None,
+                    declared_bases,
                     saved,
                     progress,
                 };
@@ -303,7 +335,7 @@ impl Client {
             program_files,
             name: name.clone(),
         };
-        self.acknowledgement(&uploader, submission, pipes(samples) > 0).await
+        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await
     }
 
     /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.
@@ -378,7 +410,7 @@ async fn stored_bytes_min(
         }
     };
     warn(progress, &format!("{doubt}. It is read first, to find out"));
-    let cutting = plan.cutting(draft, &request.samples(&MeasuredInput::Files(files)));
+    let cutting = request.cutting(draft, &MeasuredInput::Files(files));
     let (options, read) = (ReadOptions { checksums: false, ..*options }, ProgressBar::hidden());
     let cutter = Cutter::start(program, files, cutting, options, &read);
     Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))

@@ -13,7 +13,7 @@ use assay_program::{
 };
 
 use crate::{
-    params::{InputSettings, PART_BYTES_MAX, RecordSplit},
+    params::{InputSettings, RECORD_BYTES_MAX, RecordSplit},
     samples::{LABEL_BYTES, SampleTable},
 };
 
@@ -140,12 +140,12 @@ impl<'a> PartCutter<'a> {
         let (mut lines, mut first_bytes) = (0, Vec::new());
         loop {
             let (place, start) = (|| format!("line {}", lines + 1), self.part.len());
-            let read = contents.reader().take(PART_BYTES_MAX).read_until(b'\n', &mut self.part);
+            let read = contents.reader().take(RECORD_BYTES_MAX).read_until(b'\n', &mut self.part);
             match read.map_err(|cause| contents.explain(place(), cause))? as u64 {
                 0 => return Ok(contents.summary(lines)),
                 _ if self.part.ends_with(b"\n") => {}
-                PART_BYTES_MAX => {
-                    return Err(file.malformed(place(), format!("is over {PART_BYTES_MAX} bytes long")));
+                RECORD_BYTES_MAX => {
+                    return Err(file.malformed(place(), format!("is over {RECORD_BYTES_MAX} bytes long")));
                 }
                 // Otherwise a file's last line would run into the next file's first.
                 _ => contents.accept_unended_line(lines + 1).map(|()| self.part.push(b'\n'))?,
@@ -233,8 +233,8 @@ impl SequenceNormalizer<'_, '_> {
 impl Records for SequenceNormalizer<'_, '_> {
     fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         self.record_bytes += text.len() as u64;
-        if self.record_bytes > PART_BYTES_MAX {
-            return Err(StopReading::Refused(format!("the record is over {PART_BYTES_MAX} bytes long")));
+        if self.record_bytes > RECORD_BYTES_MAX {
+            return Err(StopReading::Refused(format!("the record is over {RECORD_BYTES_MAX} bytes long")));
         }
         self.advance_to(line);
         self.parts.part.extend_from_slice(text);

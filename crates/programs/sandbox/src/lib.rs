@@ -52,7 +52,7 @@ pub use address_space::has_address_limit;
 pub use check::{SealFlaw, Share, StageReport, check};
 pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};
-pub use params::{NAME, VERSION};
+pub use params::{NAME, PART_BYTES_MAX, VERSION};
 pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
 pub use samples::sheet::{SampleSheet, Samples};

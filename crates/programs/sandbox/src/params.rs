@@ -21,7 +21,9 @@ const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;
 pub const FUEL_PER_SECOND: u64 = 4_000_000_000;
 pub const FUEL_MAX: u64 = Budget::MAX.kernel_seconds as u64 * FUEL_PER_SECOND;
 const SIDES_MAX: usize = 16;
-pub const PART_BYTES_MAX: u64 = 32 << 20;
+pub const RECORD_BYTES_MAX: u64 = 32 << 20;
+/// The largest `part_bytes`. A notary takes a part of 128 MiB, which may have a label, and end with the longest record.
+pub const PART_BYTES_MAX: u64 = 95 << 20;
 
 /// The settings of a user's pipeline that only the sandbox understands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -242,6 +244,9 @@ impl InputSettings {
             return Err(format!("part_bytes must be from 1 to {PART_BYTES_MAX}"));
         }
         match self.split {
+            RecordSplit::RecordBytes(bytes) if u64::from(bytes) > RECORD_BYTES_MAX => {
+                Err(format!("record_bytes must be at most {RECORD_BYTES_MAX}"))
+            }
             RecordSplit::RecordBytes(bytes) if !(1..=self.part_bytes).contains(&bytes.into()) => {
                 Err(format!("record_bytes must be from 1 to part_bytes, which is {}", self.part_bytes))
             }

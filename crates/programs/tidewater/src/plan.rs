@@ -15,8 +15,8 @@ use std::ops::RangeInclusive;
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 
 pub use self::{
-    early::{EarlyPlan, InputSize, MAPPERS_CEILING, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early},
-    part_sizes::{PIPE_PART_BYTES_MIN, cutting},
+    early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, mappers_ceiling},
+    part_sizes::{PIPE_PART_BYTES_MIN, cutting, cutting_for_declared},
 };
 use crate::{ONE_K_VERSION, Params, job::Witnesses};
 
@@ -36,13 +36,22 @@ const DIAL_BASES: u64 = 80_000;
 const TASK_BASES_MIN: u64 = 1_000_000;
 /// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of super-k-mers.
 const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
-/// A mapper then reads a quarter of a volunteer's disk, and a reducer a third. The rest is for a pass's pieces.
-const TASK_BASES_PER_DISK_BYTE: u64 = 1;
+/// The bytes of a volunteer's disk for each base of a task, which then takes under half of it. A mapper has its input and, for
+/// a moment, its output twice. A reducer has its input and its table. See journal/large-inputs.md.
+const DISK_PER_MAPPED_BASE: u64 = 4;
+const DISK_PER_REDUCED_BASE: u64 = 2;
+/// What a worker offers by default. It stands in while none is online.
+const DISK_BYTES_ASSUMED: u64 = 20_000_000_000;
 /// The most tasks on either side of the shuffle that are made for the sake of memory, or on a guess of the size.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
 /// There is a piece for each mapper and reducer. The tables of 16 million take 640 MB of each notary's memory.
 const REDUCERS_MAX: u64 = 4_000;
 const MAPPERS_MAX: u64 = 8_000;
+/// An early job may get this many mappers, or twice those that were planned.
+const MAPPERS_CEILING_MIN: u64 = 10_000;
+/// The ledger takes a job of this many pieces. Reducers that must be more for the disks' sake leave room for an early job's mappers.
+const PIECES_MAX: u64 = 64_000_000;
+const REDUCERS_FOR_DISKS_MAX: u64 = PIECES_MAX / MAPPERS_CEILING_MIN;
 /// A shuffle is about this many times the tables and shards that notaries read. So with as many times the lines that fill
 /// their links, it keeps up with them. More mappers than that only give a job more holders to lose.
 const SHUFFLE_OVER_TABLES: u64 = 3;
@@ -92,6 +101,13 @@ pub struct FleetSize {
     pub disk_bytes: Option<u64>,
 }
 
+impl FleetSize {
+    /// How many tasks must share so many bases, for each to fit a volunteer's disk.
+    fn tasks_for(self, bases: u64, disk_per_base: u64) -> u64 {
+        bases.div_ceil((self.disk_bytes.unwrap_or(DISK_BYTES_ASSUMED) / disk_per_base).max(1))
+    }
+}
+
 /// Widths that the user chose. They are used exactly as given, so validate the pipeline that comes of them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overrides {
@@ -124,23 +140,23 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 /// Plans a job of about `bases` bases, before its input is cut.
 pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> DraftPlan {
     let (workers, slots) = (u64::from(fleet.workers), u64::from(fleet.workers.max(fleet.cores)));
-    let for_disks =
-        fleet.disk_bytes.map_or(u64::MAX, |bytes| bytes.saturating_mul(TASK_BASES_PER_DISK_BYTE).max(1));
-    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE.min(for_disks)).min(SHUFFLE_WIDTH_MAX);
+    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE).min(SHUFFLE_WIDTH_MAX);
     let within_bounds = |tasks: u64, most| tasks.min(bases / TASK_BASES_MIN).clamp(1, most) as u32;
     let most_for_fleet = slots * TASKS_PER_SLOT.end();
 
     let for_lines = (bases / REQUEST_BASES).isqrt().min(workers * REDUCERS_PER_WORKER);
     let for_cores = (bases / DIAL_BASES).isqrt().min(most_for_fleet);
     let reducers = within_bounds(for_lines.max(for_cores).max(for_memory), REDUCERS_MAX);
-    let reducers = overrides.reducers.unwrap_or(reducers);
+    let for_disks = within_bounds(fleet.tasks_for(bases, DISK_PER_REDUCED_BASE), REDUCERS_FOR_DISKS_MAX);
+    let reducers = overrides.reducers.unwrap_or(reducers.max(for_disks));
 
     let affordable = bases / PIECE_BASES_COMFORTABLE / u64::from(reducers.max(1));
     let for_fleet = affordable.clamp(workers * TASKS_PER_SLOT.start(), most_for_fleet);
     // With 80 mappers on 25 equal workers, the shuffle waits for the five uplinks that have a fourth.
-    let even = for_fleet.max(for_memory).next_multiple_of(workers.max(1));
+    let for_disks = fleet.tasks_for(bases, DISK_PER_MAPPED_BASE);
+    let even = for_fleet.max(for_memory).max(for_disks).next_multiple_of(workers.max(1));
     let most = most_for_fleet.min(u64::from(fleet.lines_per_link) * SHUFFLE_OVER_TABLES);
-    let most = most.max(SHUFFLE_WIDTH_MAX).max(reducers.into()).min(MAPPERS_MAX);
+    let most = most.max(SHUFFLE_WIDTH_MAX).max(reducers.into()).max(for_disks).min(MAPPERS_MAX);
     let mappers = overrides.mappers.unwrap_or(within_bounds(even, most));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
@@ -168,6 +184,14 @@ pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -
     draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline
 }
 
+/// The same for pipes or sources that are said to bring about `bases` bases. If that is wrong, the job only takes longer.
+pub fn draft_for_declared(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> Pipeline {
+    let wanted = draft(params, bases, fleet, overrides).pipeline;
+    let mappers = overrides.mappers.or(Some(wanted.stage(COUNT).tasks.max(PIPE_MAPPERS_MIN)));
+    let reducers = overrides.reducers.or(Some(wanted.stage(SHUFFLE).tasks.max(PIPE_REDUCERS)));
+    draft_for_pipes(params, fleet, Overrides { mappers, reducers, ..overrides })
+}
+
 /// Plans the job anew for its true size, with a number of reducers that divides the one that was tallied for.
 pub fn finish_for_pipes(
     tallied: &Pipeline,
@@ -178,8 +202,10 @@ pub fn finish_for_pipes(
 ) -> Pipeline {
     let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
     let reducers = reducers_among(tallied, wanted.stage(SHUFFLE).tasks);
-    // The parts grew for no more mappers than this, and more would be uneven.
-    let most_mappers = wanted.stage(COUNT).tasks.min(REDUCERS_MAX as u32);
+    // The parts were cut for no more mappers than this, and more would be uneven.
+    let cut_for = REDUCERS_MAX.max(tallied.stage(COUNT).tasks.into());
+    let most_mappers = cut_for.max(fleet.tasks_for(bases_max(part_sizes), DISK_PER_MAPPED_BASE));
+    let most_mappers = most_mappers.min(wanted.stage(COUNT).tasks.into()) as u32;
     let mappers = overrides.mappers.unwrap_or(most_mappers.min(part_sizes.len().max(1) as u32));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
     assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)

@@ -18,8 +18,7 @@ const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// pack it, and a notary's, to tally and store it.
 const CLIENT_NS_PER_BASE: f64 = 2.0;
 const NOTARY_NS_PER_BASE: f64 = 5.0;
-/// The planner's largest part, and its most digests for one summarizing task.
-const PART_BYTES: f64 = (64 << 20) as f64;
+/// The planner's most digests for one summarizing task.
 const SUMMARY_FAN_IN: u32 = 1024;
 /// A worker's limit unless its owner sets another.
 const DEFAULT_DISK_BYTES: u64 = 20_000_000_000;
@@ -97,13 +96,8 @@ pub enum Liars {
 impl Profile {
     /// The target job, `scale` times over: 20 TB of FASTQ, 25,000 workers, 400,000 tasks and 16 million pieces.
     pub fn tidewater(scale: u32) -> Self {
-        let (bases, width) = (20e12 / 2.1 * f64::from(scale), 4000);
         let millis = Duration::from_millis;
         Self {
-            job: JobModel {
-                parts: (bases * INPUT_BYTES_PER_BASE / PART_BYTES) as u32 / width * width,
-                ..job_at(Costs::FULL_SIZE, bases, [width, width, 396_000 * scale], SUMMARY_FAN_IN)
-            },
             costs: Costs::FULL_SIZE,
             timing: Timing {
                 tick: millis(500),

@@ -73,7 +73,7 @@ impl Sim {
     ) {
         let JobData { model, pipeline, .. } = &self.jobs[&job];
         let mut pipeline = Pipeline { parts: 0, ..pipeline.clone() };
-        pipeline.stages[0].tasks = plan::MAPPERS_CEILING;
+        pipeline.stages[0].tasks = plan::mappers_ceiling(pipeline.stages[0].tasks, pipeline.stages[1].tasks);
         let parts = parts.into_iter().map(|part| self.part_name(job, part)).collect();
         let (audits, at) = (model.audits, self.now.as_secs());
         let extension = Extension { upload: job, pipeline, audits, parts, split_bytes, expected_bytes, at };

@@ -130,6 +130,54 @@ fn one_sources_reads_are_mapped_while_another_has_yet_to_come() {
     assert_eq!(cluster.wait(id.trim().parse().unwrap()).unwrap().root, Some(root));
 }
 
+#[test]
+fn piped_sources_are_planned_for_their_declared_size_and_a_wrong_one_changes_no_result() {
+    let (cluster, halves) = (cluster("--workers 4"), [6, 7].map(|seed| Reads::new("12M", seed)));
+    let root = assay().reference(halves.iter().map(|half| &half.file)).unwrap();
+    let reducers = ["1KB", "50MB", "4GB"].map(|size| {
+        let open = ["job", "open", "--sources", "2", "--input-size", size];
+        let id = cluster.command(open).succeed().unwrap();
+        for (source, half) in halves.iter().enumerate() {
+            let mut add = cluster.command(["job", "add", id.trim(), "--source", &source.to_string(), "-"]);
+            let mut adding = add.stdin(Stdio::piped()).spawn().unwrap();
+            adding.stdin.take().unwrap().write_all(&fs::read(&half.file).unwrap()).unwrap();
+            assert!(adding.wait().unwrap().success());
+        }
+        cluster.command(["job", "close", id.trim()]).succeed().unwrap();
+        let status = cluster.wait(id.trim().parse().unwrap()).unwrap();
+        assert_eq!(status.root, Some(root));
+        status.stages[1].tasks
+    });
+    assert!(reducers[0] == 1 && reducers[1] > 8 && reducers[2] > reducers[1], "{reducers:?}");
+    let piped = OpenUpload::begin(&cluster, &["--input-size", "25MB"], &halves[0].file);
+    halves[0].expect_result(&cluster, piped.finish());
+}
+
+#[test]
+fn a_declared_input_that_could_never_run_is_refused_before_any_of_it_is_read() {
+    let (cluster, dir) = (cluster("--workers 1"), tempfile::tempdir().unwrap());
+    let [source, pipeline] = ["words.c", "words.toml"].map(|name| dir.path().join(name));
+    fs::copy(Path::new(EXAMPLE).join("words.c"), &source).unwrap();
+    Command::new(BUILD).arg(&source).succeed().unwrap();
+    let stages = fs::read_to_string(Path::new(EXAMPLE).join("words.toml")).unwrap();
+    let refusal = |command: &[&str], size: &str| {
+        let output =
+            cluster.command(command).args(["--input-size", size]).stdin(Stdio::null()).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal(&["job", "open", "--sources", "9"], "900TB").contains("Divide it among several jobs"));
+    for command in [&["job", "open", "--sources", "9"][..], &["job", "submit", "-"]] {
+        assert!(refusal(command, "100TB").contains(assay_api::NO_ROOM));
+    }
+    let submit = ["job", "submit", "--pipeline", pipeline.to_str().unwrap(), "-"];
+    fs::write(&pipeline, &stages).unwrap();
+    assert!(refusal(&submit, "20TB").contains("Set `part_bytes = 78755041` or more"));
+    let stages = stages.lines().filter(|line| !line.starts_with("part_bytes")).collect::<Vec<_>>().join("\n");
+    fs::write(&pipeline, stages.replace("[input]", "[input]\npart_bytes = 78755041")).unwrap();
+    assert!(refusal(&submit, "20TB").contains("Give the stage more tasks"));
+}
+
 /// Returns the URL of a way to a coordinator, which breaks off every request that tells of saved parts, until two seconds after
 /// the first.
 fn deaf_to_parts_for_a_while(coordinator: &str) -> String {

@@ -28,6 +28,10 @@ pub struct RoomArgs {
     /// Keep the input on the grid as a dataset, which later jobs can read as dataset:ID, at any k
     #[arg(long)]
     keep_input: bool,
+    /// About how large the whole input is, such as 20TB, if it has pipes or sources. Count reads as plain FASTQ, at 2.1 bytes a base.
+    /// The job is then planned and granted its room before the upload. A wrong size never changes the result
+    #[arg(long, value_name = "SIZE")]
+    input_size: Option<ByteSize>,
     /// The room to claim for the result, such as 500GB [default: estimated from the input, or a pipeline's output_mib]
     #[arg(long, value_name = "SIZE")]
     result_size: Option<ByteSize>,
@@ -35,7 +39,11 @@ pub struct RoomArgs {
 
 impl RoomArgs {
     pub fn options(&self) -> RoomOptions {
-        RoomOptions { keep_input: self.keep_input, result_bytes: self.result_size.map(|size| size.0) }
+        RoomOptions {
+            keep_input: self.keep_input,
+            declared_bytes: self.input_size.map(|size| size.0).filter(|&bytes| bytes > 0),
+            result_bytes: self.result_size.map(|size| size.0),
+        }
     }
 }
 

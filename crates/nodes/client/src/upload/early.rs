@@ -63,6 +63,8 @@ pub(crate) struct EarlyWork<'a> {
     /// What this machine reads, and how many machines there are, if the upload has sources. The others are taken to be alike.
     pub samples: &'a [InputSample],
     pub sources: Option<u32>,
+    /// The bases that all of them together are said to have.
+    pub declared_bases: Option<u64>,
     pub saved: &'a SavedParts,
     pub progress: &'a ProgressBar,
 }
@@ -103,7 +105,10 @@ impl EarlyWork<'_> {
     fn plan(&self, begun: Option<&Pipeline>, elapsed: Duration, is_complete: bool) -> Option<EarlyPlan> {
         let machines = u64::from(self.sources.unwrap_or(1));
         let saved_bytes = self.saved.bytes() * machines;
-        let (is_due, size) = if is_complete && (self.sources.is_some() || pipes(self.samples) > 0) {
+        let (is_due, size) = if let Some(bases) = self.declared_bases {
+            let left_s = elapsed.as_secs_f64() * (bases as f64 / 4.0 / saved_bytes.max(1) as f64 - 1.0);
+            (is_complete || left_s <= TIME_LEFT_MAX.as_secs_f64(), InputSize::Declared(bases))
+        } else if is_complete && (self.sources.is_some() || pipes(self.samples) > 0) {
             (true, InputSize::of_saved(saved_bytes))
         } else if pipes(self.samples) > 0 {
             (elapsed >= PIPE_WATCHED_FOR, InputSize::of_pipes(saved_bytes, elapsed))

@@ -116,6 +116,7 @@ fn coordinator(record: Shared) -> Router {
             draft: new.draft,
             submitted_input,
             early: None,
+            input_bytes: 0,
             admission: record.admission(),
         })
     };

@@ -80,7 +80,14 @@ pub async fn open(
         found.ok_or_else(try_again)?
     };
     let admission = admission(&shared, id, Access::Upload, submitter.holder(&submitter.name))?;
-    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, early, admission }))
+    Ok(Json(Upload {
+        id,
+        draft: Arc::unwrap_or_clone(draft),
+        submitted_input,
+        early,
+        input_bytes: 0,
+        admission,
+    }))
 }
 
 /// What an upload asks of the store.

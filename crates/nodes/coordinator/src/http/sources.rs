@@ -51,6 +51,7 @@ pub async fn list(
             draft,
             submitted_input: None,
             early: early_work(&submitter.ledger, id),
+            input_bytes: submitter.ledger.upload_terms(id).map_or(0, |terms| terms.input_bytes),
             admission,
         },
         sources,

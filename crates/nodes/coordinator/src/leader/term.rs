@@ -164,6 +164,7 @@ impl Term {
             notary_rate,
             typical_uplink,
             typical_disk_bytes,
+            largest_disk_bytes,
             ..
         } = self.scheduler.activity();
         let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
@@ -178,6 +179,7 @@ impl Term {
                 notary_bytes_per_second: notary_rate,
                 uplink_bytes_per_second: typical_uplink,
                 disk_bytes: typical_disk_bytes,
+                largest_disk_bytes,
                 reach: FleetReach { open, punchable, symmetric, no_udp },
                 forwarded_bytes,
             },

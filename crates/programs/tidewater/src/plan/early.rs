@@ -8,8 +8,9 @@ use std::time::Duration;
 use assay_dataflow::Pipeline;
 
 use super::{
-    BASES_PER_BYTE, COUNT, FleetSize, OUTPUT_BYTES_PER_BASE_MAX, Overrides, PIECE_BASES_COMFORTABLE, SHUFFLE,
-    SHUFFLE_WIDTH_MAX, TASK_BASES_MIN, assemble, draft, reducers_among,
+    BASES_PER_BYTE, COUNT, FleetSize, MAPPERS_CEILING_MIN, OUTPUT_BYTES_PER_BASE_MAX, Overrides,
+    PIECE_BASES_COMFORTABLE, PIECES_MAX, SHUFFLE, SHUFFLE_WIDTH_MAX, TASK_BASES_MIN, assemble, draft,
+    reducers_among,
 };
 use crate::Params;
 
@@ -20,8 +21,6 @@ pub const PIPE_WATCHED_FOR: Duration = Duration::from_secs(10);
 /// It is taken to last this long in all, or half as long again as it has lasted.
 const PIPE_LASTS: Duration = Duration::from_secs(240);
 
-/// A job gets fewer mappers than this, however long its upload turns out. Their tables would fill a notary's cache.
-pub const MAPPERS_CEILING: u32 = 10_000;
 /// A mapper's limit on output cannot change once it has run, so it is that of the largest split: a 40th of the largest input.
 const SPLIT_BYTES_MAX: u64 = 64 << 30;
 /// A guessed size may be far too low, and too few reducers cannot be mended. So there are this many for each worker, and
@@ -37,6 +36,8 @@ const GUESS_OVER_SAVED_MAX: u64 = 3;
 pub enum InputSize {
     /// It is files, with about this many bases.
     Estimated(u64),
+    /// Its submitter has said that it has about this many.
+    Declared(u64),
     /// It has pipes, or other machines' files.
     Guessed {
         /// The bases that it is taken to have.
@@ -61,12 +62,17 @@ impl InputSize {
 
 /// How to go on with an upload's mappers.
 pub struct EarlyPlan {
-    /// It has no parts, and [`MAPPERS_CEILING`] in place of the number of mappers.
+    /// It has no parts, and the [ceiling](mappers_ceiling) in place of the number of mappers.
     pub pipeline: Pipeline,
     /// How much each of the next mappers should read.
     pub split_bytes: u64,
     /// The size that all parts together are taken to have.
     pub expected_bytes: u64,
+}
+
+/// A job gets fewer mappers than this, however long its upload turns out. Past half of it, the ledger makes their splits grow.
+pub fn mappers_ceiling(planned: u32, reducers: u32) -> u32 {
+    (2 * u64::from(planned)).min(PIECES_MAX / u64::from(reducers)).max(MAPPERS_CEILING_MIN) as u32
 }
 
 /// Plans the work on an upload whose parts are `tallied` for this draft. `None` if it should wait for the close, because the
@@ -78,7 +84,7 @@ pub fn early(
     overrides: Overrides,
     size: InputSize,
 ) -> Option<EarlyPlan> {
-    let (InputSize::Estimated(bases) | InputSize::Guessed { bases, .. }) = size;
+    let (InputSize::Estimated(bases) | InputSize::Declared(bases) | InputSize::Guessed { bases, .. }) = size;
     let ideal = draft(params, bases, fleet, overrides).pipeline.stage(SHUFFLE).tasks;
     let least = match size {
         InputSize::Guessed { .. } if overrides.reducers.is_none() => {
@@ -92,12 +98,12 @@ pub fn early(
     }
     let reducers = match size {
         InputSize::Estimated(_) => tallied.stage(SHUFFLE).tasks,
-        InputSize::Guessed { .. } => reducers_among(tallied, ideal.max(least)),
+        _ => reducers_among(tallied, ideal.max(least)),
     };
     let mappers = draft(params, bases, fleet, Overrides { reducers: Some(reducers), ..overrides });
     let mappers = mappers.pipeline.stage(COUNT).tasks;
     let split_bases = match size {
-        InputSize::Estimated(bases) => bases / u64::from(mappers),
+        InputSize::Estimated(bases) | InputSize::Declared(bases) => bases / u64::from(mappers),
         InputSize::Guessed { bases, saved_bytes } => {
             let believed = bases.min(saved_bytes.saturating_mul(BASES_PER_BYTE * GUESS_OVER_SAVED_MAX));
             // Splits grow with the guess, so the job ends with several times as many mappers as these.
@@ -106,7 +112,7 @@ pub fn early(
                 .max(TASK_BASES_MIN)
         }
     };
-    let widths = [MAPPERS_CEILING, reducers, reducers];
+    let widths = [mappers_ceiling(mappers, reducers), reducers, reducers];
     let mut pipeline = assemble(tallied.program.clone(), tallied.risk, widths, &[]);
     pipeline.stages[usize::from(COUNT)].output_bytes_max =
         SPLIT_BYTES_MAX * BASES_PER_BYTE * OUTPUT_BYTES_PER_BASE_MAX;

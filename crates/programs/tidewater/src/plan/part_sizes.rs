@@ -4,7 +4,7 @@
 use assay_dataflow::{PARTS_MAX, Pipeline};
 use assay_program::{CutOptions, Growth};
 
-use super::{BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, REDUCERS_MAX, TASK_BASES_COMFORTABLE, TASK_BASES_MIN};
+use super::{BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, TASK_BASES_COMFORTABLE, TASK_BASES_MIN};
 
 const PART_BYTES_MIN: u64 = 1 << 10;
 /// Files' parts are larger than this only if there would otherwise be too many.
@@ -17,6 +17,8 @@ const PARTS_WANTED_MAX: u64 = PARTS_MAX as u64 / 4;
 /// Where sizes are uneven, as among sources or along a pipe, a part is this fraction of a mapper's input. Mappers can then be
 /// given about the same.
 const PARTS_PER_MAPPER: u64 = 4;
+/// A long pipe's parts grow as for this many mappers. With more, those on the way up would be half of all that a job may have.
+const GROWN_FOR_MAPPERS: u64 = 3_000;
 /// The size that a pipe's parts start at: the input of the smallest task.
 pub const PIPE_PART_BYTES_MIN: usize = (TASK_BASES_MIN / BASES_PER_BYTE) as usize;
 
@@ -44,9 +46,21 @@ pub fn cutting(draft: &Pipeline, bases: u64, pipes: usize, sources: usize) -> Cu
             one_in: parts_each(mappers, counted_sources).max(PIPE_MAPPERS_MIN.into()),
             bytes_max: comfortable,
         },
-        Growth { one_in: parts_each(REDUCERS_MAX, sources), bytes_max: PART_BYTES_MAX },
+        Growth { one_in: parts_each(GROWN_FOR_MAPPERS, sources), bytes_max: PART_BYTES_MAX },
     ];
     CutOptions { pipe_growth, ..CutOptions::new(part_bytes.max(PIPE_PART_BYTES_MIN)) }
+}
+
+/// The same for one of so many `streams`, which are said to bring `bases` bases in all.
+pub fn cutting_for_declared(draft: &Pipeline, bases: u64, streams: usize) -> CutOptions {
+    let (bytes, mappers) = (bases / BASES_PER_BYTE, u64::from(draft.stage(COUNT).tasks.max(1)));
+    let part_bytes = even_part_bytes(bytes.div_ceil(mappers * PARTS_PER_MAPPER))
+        .max(bytes / PARTS_WANTED_MAX)
+        .clamp(PIPE_PART_BYTES_MIN as u64, PART_BYTES_MAX);
+    // A pipe that brings over twice its share goes on as one of unknown size.
+    let one_in = (2 * bytes / part_bytes / streams.max(1) as u64).max(PIPE_MAPPERS_MIN.into());
+    let pipe_growth = [Growth::NONE, Growth { one_in, bytes_max: PART_BYTES_MAX }];
+    CutOptions { pipe_growth, ..CutOptions::new(part_bytes as usize) }
 }
 
 /// The size at which a mapper's input, of `split` bytes, is a whole number of parts.

@@ -362,7 +362,10 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
         pipeline.validate().unwrap();
         let of_file = plan::draft(params, bases, fleet, free).pipeline;
         for stage in [COUNT, plan::SHUFFLE] {
-            let ratio = f64::from(pipeline.stage(stage).tasks) / f64::from(of_file.stage(stage).tasks);
+            // Only a declared pipe gets more reducers than it is tallied for.
+            let most = if stage == COUNT { u32::MAX } else { draft.stage(stage).tasks };
+            let ratio =
+                f64::from(pipeline.stage(stage).tasks) / f64::from(of_file.stage(stage).tasks.min(most));
             assert!((0.9..1.35).contains(&ratio), "{bases} bases, stage {stage}: {ratio}");
         }
         let mappers = pipeline.stage(COUNT).tasks;
