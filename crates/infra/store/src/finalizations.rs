@@ -11,6 +11,8 @@ use object_store::{ObjectStoreExt, path::Path};
 
 use crate::{Error, Kind, LedgerQueries, Store, volume::Volume};
 
+pub(crate) const FOLDER: &str = "finalized";
+
 impl Store {
     /// Whether our files of a job that has no result in the ledger may be those of one that it has forgotten.
     pub(crate) async fn may_hold_forgotten_result(
@@ -94,7 +96,7 @@ impl Volume {
 }
 
 fn folder(job: JobId) -> Path {
-    Path::from(format!("{job}/finalized"))
+    Path::from(format!("{job}/{FOLDER}"))
 }
 
 fn path(record: &Finalization) -> Path {

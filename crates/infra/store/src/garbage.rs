@@ -16,7 +16,11 @@ use assay_protocol::{Fate, Finalization, Needed};
 use futures::future::BoxFuture;
 use tokio::sync::OnceCell;
 
-use crate::{Error, Key, Kind, Store, volume::Objects};
+use crate::{
+    Error, Key, Kind, Store,
+    checklist::{Chore, Size},
+    volume::Objects,
+};
 
 /// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
 /// end.
@@ -67,10 +71,11 @@ impl Store {
 
     /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
     pub async fn collect(&self, ledger: &dyn LedgerQueries) -> Result<(), Error> {
-        let (mut outcome, here) = (Ok(()), self.volume.jobs().await?);
+        let (mut outcome, here) = (Ok(()), BTreeSet::from_iter(self.volume.jobs().await?));
         let given_up = self.volume.given_up.jobs();
         let lost: Vec<_> = self.health().lost.into_keys().collect();
         if here.is_empty() && lost.is_empty() {
+            self.volume.checklist.retain(|_| false);
             return outcome;
         }
         // A collected job's result may have been deleted since. Absence from this list deletes nothing: it only
@@ -78,6 +83,7 @@ impl Store {
         let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
         listed.retain(|_, needed| *needed != Needed::Nothing);
         self.volume.collected_for.lock().unwrap().retain(|job, needed| listed.get(job) == Some(needed));
+        self.volume.checklist.retain(|job| here.contains(&job) || listed.contains_key(&job));
         let has_ended = |job: &JobId| listed.get(job).is_some_and(|needed| needed.is_kept());
         let has_one_ended = self.health().lost_while_running.iter().any(has_ended);
         let wanted: Vec<_> = lost.iter().filter_map(|job| Some((*job, *listed.get(job)?))).collect();
@@ -94,12 +100,33 @@ impl Store {
                 outcome = outcome.and(self.remind_ledger(job, ledger).await);
                 continue;
             }
-            let is_unchanged = self.volume.collected_for.lock().unwrap().contains_key(&job);
-            if !self.volume.is_collected(job) || !is_unchanged || given_up.contains(&job) {
+            if given_up.contains(&job) || !self.has_no_garbage(job, listed.get(&job).copied()).await {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
             }
         }
         outcome
+    }
+
+    /// Whether this process or an earlier one has collected the job as it is now.
+    async fn has_no_garbage(&self, job: JobId, needed: Option<Needed>) -> bool {
+        let volume = &self.volume;
+        let is_collected =
+            || volume.is_collected(job) && volume.collected_for.lock().unwrap().contains_key(&job);
+        let Some(needed) = needed.filter(|needed| needed.is_kept()) else { return false };
+        if is_collected() && volume.checklist.has(job, Chore::Collect) {
+            return true;
+        }
+        let check = volume.checklist.begin(job, Chore::Collect, needed).await;
+        if check.done().is_some() {
+            volume.note_collected(job, needed);
+            // A write has come between.
+            if check.done().is_none() {
+                volume.forget_collection(job);
+            }
+        } else if is_collected() {
+            check.finish(Size::default());
+        }
+        is_collected()
     }
 
     async fn collect_job(

@@ -28,6 +28,11 @@ impl Horizon {
         Self { notary, score_max: score_max.try_into().unwrap_or(u32::MAX) }
     }
 
+    /// About how many objects there are in all, if this many are within it.
+    pub fn whole_of(self, objects: usize) -> usize {
+        objects * (u32::MAX / self.score_max.max(1)) as usize
+    }
+
     pub fn has(self, name: Hash) -> bool {
         self.score_max == u32::MAX
             || score(self.notary, name).0[..size_of::<u32>()] <= self.score_max.to_be_bytes()[..]

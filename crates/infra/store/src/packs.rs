@@ -21,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Error, Key, Kind, health::RepairTrigger, pack::Pack};
+use crate::{Error, Key, Kind, checklist::Checklist, health::RepairTrigger, pack::Pack};
 
 /// How long an unused pack stays open. One of 400,000 objects takes about 35 MB of memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -49,6 +49,7 @@ pub(crate) struct Packs {
     /// The damage that has been reported of each pack that has any. It stays in the file after repair, and is no news then.
     skipped_bytes: Arc<Mutex<BTreeMap<(JobId, Kind), u64>>>,
     repair_trigger: Arc<RepairTrigger>,
+    checklist: Checklist,
 }
 
 /// A pack whose index is in memory, and the length at which we left its file.
@@ -58,13 +59,19 @@ struct OpenPack {
 }
 
 impl Packs {
-    pub fn new(dir: &Path, open_pack: PackOpener, repair_trigger: Arc<RepairTrigger>) -> Self {
+    pub fn new(
+        dir: &Path,
+        open_pack: PackOpener,
+        repair_trigger: Arc<RepairTrigger>,
+        checklist: Checklist,
+    ) -> Self {
         Self {
             dir: dir.into(),
             open_pack,
             writers: Arc::default(),
             skipped_bytes: Arc::default(),
             repair_trigger,
+            checklist,
         }
     }
 
@@ -162,6 +169,7 @@ impl Packs {
                 return Ok(pack);
             }
             tracing::warn!(%job, ?kind, "a pack has been changed from outside");
+            self.checklist.forget(job);
             self.repair_trigger.report();
         }
         let pack = (self.open_pack)(&self.dir, job, kind)?;
@@ -175,6 +183,7 @@ impl Packs {
             reported.remove(&(job, kind));
         } else if reported.insert((job, kind), bytes) != Some(bytes) {
             tracing::warn!(%job, ?kind, bytes, "part of a pack is damaged, or was never finished");
+            self.checklist.forget(job);
             self.repair_trigger.report();
         }
     }

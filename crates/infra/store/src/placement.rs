@@ -138,6 +138,15 @@ impl Store {
         })
     }
 
+    /// A digest of all that decides which objects this notary owns.
+    pub(crate) fn placement_digest(&self) -> Hash {
+        let peers = self.peers.iter().map(|peer| (peer.id(), peer.site, peer.presence.is_written_off()));
+        Hash::of_value(
+            "assay placement",
+            &(self.me, Vec::from_iter(peers), &self.draining, self.input_copies),
+        )
+    }
+
     fn id_of(&self, location: &Location) -> NodeId {
         location.peer().map_or(self.me, PeerStore::id)
     }

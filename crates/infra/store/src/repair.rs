@@ -1,4 +1,4 @@
-//! Restoring missing copies (anti-entropy repair), and reading every copy back to find corruption (scrubbing).
+//! Restoring missing copies (anti-entropy repair).
 //!
 //! Each notary pulls what it should hold and lacks. So one mechanism covers an empty disk, an old disk, a corrupt
 //! file and a missed write. It copies only what the ledger says is still needed, or a backup may need.
@@ -26,8 +26,6 @@ const REST_MIN: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(5);
 /// Small shards wait mostly for their syncs, which those that are copied at once can share.
 const COPIES_AT_ONCE: usize = 64;
-/// Every copy is read back at start-up, and then this often.
-const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A read may overtake the last copy of an object that has just been saved. This is the time that such a copy gets to arrive.
 const READ_MISS_GRACE: Duration = Duration::from_secs(1);
 /// One miss that is real starts a survey, which finds all others.
@@ -194,42 +192,5 @@ impl Store {
                 }
             }
         }
-    }
-
-    pub(crate) async fn keep_scrubbing(&self) {
-        // A bucket looks after itself.
-        if !self.volume.is_on_disk() {
-            return;
-        }
-        self.repair_state.lock().unwrap().is_unread = true;
-        loop {
-            let mut failures = 0;
-            while let (began, Err(error)) = (Instant::now(), self.scrub().await) {
-                tracing::warn!(%error, "cannot check the stored copies");
-                failures += 1;
-                sleep(backoff(failures).max(began.elapsed())).await;
-            }
-            self.repair_state.lock().unwrap().is_unread = false;
-            sleep(SCRUB_EVERY).await;
-        }
-    }
-
-    /// Reads every copy on our own volume, so that the corrupt ones are noticed before they are the last.
-    pub async fn scrub(&self) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        for job in self.volume.jobs().await? {
-            for kind in Kind::ALL {
-                outcome = outcome.and(self.scrub_kind(job, kind).await);
-            }
-        }
-        outcome
-    }
-
-    async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
-        for name in self.volume.names(job, kind).await? {
-            // The volume takes note of a bad copy.
-            self.volume.is_good(kind.key(job, name.hash)).await?;
-        }
-        Ok(())
     }
 }

@@ -92,6 +92,17 @@ pub struct Store {
 impl Store {
     /// A store spread over `notaries`, with the share of the one that has this `key` in `dir`.
     pub fn on_disks(dir: &Path, key: &SecretKey, notaries: &[Peer]) -> Result<Self, Error> {
+        Self::on_disks_with_checklist(dir, None, key, notaries)
+    }
+
+    /// Like [`on_disks`](Self::on_disks). It keeps in the file `checklist` which jobs it has looked through, so that a restart need
+    /// look only at those that have changed.
+    pub fn on_disks_with_checklist(
+        dir: &Path,
+        checklist: Option<&Path>,
+        key: &SecretKey,
+        notaries: &[Peer],
+    ) -> Result<Self, Error> {
         let client =
             Client::new(key, ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..Default::default() });
         let others = notaries.iter().filter(|notary| notary.id != key.id());
@@ -99,7 +110,7 @@ impl Store {
         let peer =
             |(notary, site): (&Peer, _)| PeerStore::new(notary.clone(), client.clone(), site, link.clone());
         let peers = others.zip(OWN_SITE + 1..).map(peer).map(Arc::new).collect();
-        Ok(Self { link, ..Self::new(key.id(), Volume::on_disk(dir)?, peers) })
+        Ok(Self { link, ..Self::new(key.id(), Volume::on_disk(dir, checklist)?, peers) })
     }
 
     /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their
@@ -174,6 +185,7 @@ impl Store {
             self.keep_probing_bucket(),
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
+            self.volume.checklist.keep_saving(),
             self.keep_shedding(ledger),
             self.keep_checking_read_misses(ledger),
             self.keep_collecting_garbage(ledger)

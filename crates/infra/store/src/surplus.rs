@@ -5,12 +5,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::sleep;
 
 use crate::{
     Error, Key, Kind, LedgerQueries, Store,
+    checklist::{Chore, Size},
     holdings::{HoldingsQuery, ListScope},
 };
 
@@ -34,11 +36,11 @@ impl Store {
     /// Deletes this notary's copies of results that are not its share, and that all their owners have. Returns whether none
     /// is left. A draining notary keeps everything. One job's trouble, such as no room to rewrite its pack, holds up no other.
     pub async fn shed(&self, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
-        let mut is_done = Ok(true);
+        let (mut is_done, placement) = (Ok(true), self.placement_digest());
         if self.peers.len() >= self.copies(Kind::Result) && !self.draining.contains(&self.me) {
             for (job, needed) in ledger.jobs().await? {
                 if needed.listing().is_some() {
-                    let shed = self.shed_job(job, ledger).await;
+                    let shed = self.shed_job(job, placement, ledger).await;
                     is_done = is_done.and_then(|so_far| Ok(so_far & shed?));
                 }
             }
@@ -46,10 +48,17 @@ impl Store {
         is_done
     }
 
-    async fn shed_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
+    async fn shed_job(&self, job: JobId, placement: Hash, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
+        let check = self.volume.checklist.begin(job, Chore::Shed, placement).await;
+        if check.done().is_some() {
+            return Ok(true);
+        }
         let mut surplus = self.volume.good_copies(job, Kind::Result).await?;
         surplus.retain(|&key, _| !self.owns(key));
         if surplus.is_empty() {
+            if placement == self.placement_digest() {
+                check.finish(Size::default());
+            }
             return Ok(true);
         }
         let count = surplus.len();

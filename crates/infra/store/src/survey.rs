@@ -3,7 +3,8 @@
 //! The ledger names every job that has something to keep, the parts of each closed input, and the listing of each
 //! result. So the survey notices an object's absence even if no notary has a trace of it, which is how a loss is
 //! detected. Objects that the ledger does not name (piece tables, tallies, an unfinished upload) are found by
-//! listing the other notaries' volumes. All of this goes only as far as the notary's [horizon](crate::horizon).
+//! listing the other notaries' volumes. All of this goes only as far as the notary's [horizon](crate::horizon), and is left out for an
+//! ended job that is [as it was](crate::checklist) when nothing was missing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,7 @@ use tokio::task::coop::consume_budget;
 
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
+    checklist::{Check, Chore, FILE_AS_BYTES, Size},
     health::ShareState,
     holdings::{HoldingsQuery, ListScope},
     horizon::Horizon,
@@ -29,6 +31,8 @@ use crate::{
 /// How many jobs are surveyed together, with one request to each other notary. On a busy grid every round trip waits
 /// its turn at both ends, so their number is what a survey of small jobs costs.
 const JOBS_AT_ONCE: usize = 64;
+/// Fewer are if their listings pass this size, which is about that of 400,000 files.
+const LISTINGS_BYTES_AT_ONCE: u64 = 16 << 20;
 /// If the other notaries' lists take longer than this, copying begins without them.
 const LISTS_LATE_AFTER: Duration = Duration::from_secs(2);
 
@@ -51,12 +55,22 @@ pub(crate) struct Survey {
     pub listed: Option<BTreeMap<JobId, Needed>>,
 }
 
+/// The objects of one job that the ledger relies on.
+enum Required {
+    These(Objects),
+    /// It is plain without asking anybody that we lack none of about so many.
+    AllHere {
+        of: usize,
+    },
+}
+
 /// A job that the other notaries must be asked about.
 struct OpenQuestion {
     job: JobId,
     needed: Needed,
     /// The objects that the ledger relies on.
     required: Objects,
+    check: Option<Check>,
 }
 
 impl Store {
@@ -67,12 +81,13 @@ impl Store {
             Err(error) => return Survey { failure: Some(error), ..Survey::default() },
         };
         let mut survey = Survey { listed: Some(jobs.iter().copied().collect()), ..Survey::default() };
+        self.volume.checklist.forget_oldest(Chore::Survey);
         while !jobs.is_empty() {
-            let batch = jobs.split_off(jobs.len().saturating_sub(JOBS_AT_ONCE));
+            let batch = self.next_batch(&mut jobs).await;
             let mut lost = self.survey_batch(&mut survey, batch, ledger).await;
             if !lost.is_empty() && !self.volume.is_on_disk() {
                 // Another notary may be about to put those objects into the bucket, or may have just finished.
-                let doubted = lost.drain(..).map(|(job, needed, _)| (job, needed)).collect();
+                let doubted = lost.drain(..).map(|(job, needed, _)| (job, needed, None)).collect();
                 if survey.unless_failed(self.check_all_is_taken_in().await).is_some() {
                     lost = self.survey_batch(&mut survey, doubted, ledger).await;
                 }
@@ -106,6 +121,27 @@ impl Store {
         survey
     }
 
+    /// Takes the next few jobs that are not known to be whole. The check is for those that may become so.
+    async fn next_batch(&self, jobs: &mut Vec<(JobId, Needed)>) -> Vec<(JobId, Needed, Option<Check>)> {
+        // What we hold for a full notary depends on the others' disks too.
+        let is_any_full = self.peers.iter().any(|peer| peer.presence.share() == ShareState::Full);
+        let (mut batch, mut listings_bytes, placement) = (Vec::new(), 0, self.placement_digest());
+        while batch.len() < JOBS_AT_ONCE
+            && listings_bytes < LISTINGS_BYTES_AT_ONCE
+            && let Some((job, needed)) = jobs.pop()
+        {
+            let check = match needed.is_kept() && !is_any_full {
+                true => Some(self.volume.checklist.begin(job, Chore::Survey, (needed, placement)).await),
+                false => None,
+            };
+            if check.as_ref().and_then(Check::done).is_none() {
+                listings_bytes += needed.listing().map_or(0, |listing| listing.bytes);
+                batch.push((job, needed, check));
+            }
+        }
+        batch
+    }
+
     /// A backup's ledger may rely on what the present one no longer needs. None of that is deleted meanwhile, so a disk that may
     /// have lost copies gets its share of all that the others hold.
     async fn survey_for_backup(&self, survey: &mut Survey) {
@@ -135,7 +171,7 @@ impl Store {
         lost: Vec<(JobId, Needed)>,
         ledger: &dyn LedgerQueries,
     ) -> bool {
-        let count = lost.len();
+        let (count, lost) = (lost.len(), lost.into_iter().map(|(job, needed)| (job, needed, None)).collect());
         !self.volume.is_on_disk()
             && self.survey_batch(&mut Survey::default(), lost, ledger).await.len() < count
     }
@@ -160,16 +196,24 @@ impl Store {
     async fn survey_batch(
         &self,
         survey: &mut Survey,
-        jobs: Vec<(JobId, Needed)>,
+        jobs: Vec<(JobId, Needed, Option<Check>)>,
         ledger: &dyn LedgerQueries,
     ) -> Vec<(JobId, Needed, u64)> {
+        let placement = self.placement_digest();
+        let note_whole = |check: Option<Check>, objects: usize| {
+            if let Some(check) = check.filter(|_| placement == self.placement_digest()) {
+                check.finish(Size { work_bytes: objects as u64 * FILE_AS_BYTES, disk_bytes: 0 });
+            }
+        };
         let (mut questions, mut lost, horizon) = (Vec::new(), Vec::new(), self.horizon());
-        let required = jobs.iter().map(|&(job, needed)| self.required(job, needed, horizon, ledger));
+        let required = jobs.iter().map(|&(job, needed, _)| self.required(job, needed, horizon, ledger));
         let required = join_all(required).await;
-        for ((job, needed), required) in jobs.into_iter().zip(required) {
+        for ((job, needed, check), required) in jobs.into_iter().zip(required) {
             match required {
-                Ok(Some(required)) => questions.push(OpenQuestion { job, needed, required }),
-                Ok(None) => {}
+                Ok(Required::These(required)) => {
+                    questions.push(OpenQuestion { job, needed, required, check })
+                }
+                Ok(Required::AllHere { of }) => note_whole(check, of),
                 // Every notary has answered, and none has a good copy of the listing. The files are no use without it.
                 Err(Error::Missing(_) | Error::Corrupt(_)) => lost.push((job, needed, 1)),
                 Err(error) => survey.fail(error),
@@ -194,7 +238,7 @@ impl Store {
         let passed_over = self.passed_over();
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
         let ours: Vec<_> = self.volume.own_holdings(&query.jobs).collect().await;
-        for (OpenQuestion { job, needed, mut required }, ours) in questions.into_iter().zip(ours) {
+        for (OpenQuestion { job, needed, mut required, check }, ours) in questions.into_iter().zip(ours) {
             let lists: Vec<_> =
                 theirs.iter_mut().filter_map(|jobs| survey.unless_failed(jobs.next()?)).collect();
             let ours = async {
@@ -217,6 +261,7 @@ impl Store {
             if needed == Needed::Everything {
                 survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.presence.is_written_off());
             }
+            let (objects, missing_before) = (horizon.whole_of(required.len()), survey.missing.len());
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
                 consume_budget().await;
                 let copies = copies.get(&(key, bytes)).copied().unwrap_or(0);
@@ -229,6 +274,8 @@ impl Store {
             }
             if lost_objects > 0 {
                 lost.push((job, needed, lost_objects));
+            } else if has_heard_all && survey.missing.len() == missing_before {
+                note_whole(check, objects);
             }
         }
         lost
@@ -263,16 +310,15 @@ impl Store {
         Ok(())
     }
 
-    /// The objects that the ledger relies on, or `None` if it is plain without asking anybody that we lack nothing.
     async fn required(
         &self,
         job: JobId,
         needed: Needed,
         horizon: Horizon,
         ledger: &dyn LedgerQueries,
-    ) -> Result<Option<Objects>, Error> {
+    ) -> Result<Required, Error> {
         match needed {
-            Needed::Nothing => Ok(None),
+            Needed::Nothing => Ok(Required::AllHere { of: 0 }),
             Needed::Everything | Needed::Input { .. } => {
                 let object = |name: PieceRef| (Kind::Input.key(job, name.hash), name.bytes);
                 let mut objects: Objects = ledger.input(job).await?.into_iter().map(object).collect();
@@ -286,7 +332,7 @@ impl Store {
                     }
                 }
                 objects.retain(|key, _| horizon.has(key.name));
-                Ok(Some(objects))
+                Ok(Required::These(objects))
             }
             Needed::Result { listing } => {
                 let mut files = self.result_files(job, listing).await?;
@@ -298,7 +344,11 @@ impl Store {
                     self.should_hold(key) || !passed_over.is_empty() && self.stands_in(key, &passed_over)
                 };
                 let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && is_wanted(key));
-                Ok(lacks_any.then_some(files))
+                Ok(if lacks_any {
+                    Required::These(files)
+                } else {
+                    Required::AllHere { of: horizon.whole_of(files.len()) }
+                })
             }
         }
     }

@@ -20,8 +20,9 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::{
     Error, Key, Kind, Needed, Object,
+    checklist::Checklist,
     error::is_shortage,
-    folders::{remove_unfinished, sync_folders},
+    folders::{files_in, remove_unfinished, sync_folders},
     given_up::GivenUp,
     health::RepairTrigger,
     multipart::UploadNotes,
@@ -67,6 +68,7 @@ pub(crate) struct Volume {
     pub collected_for: Mutex<BTreeMap<JobId, Needed>>,
     pub given_up: GivenUp,
     pub shared_lists: SharedLists,
+    pub checklist: Checklist,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
     pub repair_trigger: Arc<RepairTrigger>,
@@ -76,26 +78,28 @@ pub(crate) struct Volume {
 }
 
 impl Volume {
-    pub fn on_disk(dir: &Path) -> Result<Self, Error> {
+    pub fn on_disk(dir: &Path, checklist: Option<&Path>) -> Result<Self, Error> {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
         let is_new = fs::read_dir(&dir)?.flatten().all(|entry| entry.file_name() == "lost+found");
         sync_folders(&dir.join("JOB"))?;
-        remove_unfinished(&dir)?;
-        Ok(Self { is_new, ..Self::in_folder(dir, Pack::open)? })
+        let checklist = Checklist::open(&dir, checklist);
+        remove_unfinished(&dir, &checklist)?;
+        Ok(Self { is_new, ..Self::in_folder(dir, Pack::open, checklist)? })
     }
 
     /// A store that is only read, and may be on a disk that we cannot write to.
     pub fn read_only(dir: &Path) -> Result<Self, Error> {
-        Self::in_folder(dir.canonicalize()?, Pack::read)
+        Self::in_folder(dir.canonicalize()?, Pack::read, Checklist::default())
     }
 
-    fn in_folder(dir: PathBuf, open_pack: PackOpener) -> Result<Self, Error> {
+    fn in_folder(dir: PathBuf, open_pack: PackOpener, checklist: Checklist) -> Result<Self, Error> {
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
         let volume = Self::in_bucket(Arc::new(objects));
         Ok(Self {
-            packs: Some(Packs::new(&dir, open_pack, volume.repair_trigger.clone())),
+            packs: Some(Packs::new(&dir, open_pack, volume.repair_trigger.clone(), checklist.clone())),
+            checklist,
             reserve: DiskReserve::of(&dir),
             dir: Some(dir),
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
@@ -119,6 +123,7 @@ impl Volume {
             collected_for: Mutex::default(),
             given_up: GivenUp::default(),
             shared_lists: SharedLists::default(),
+            checklist: Checklist::default(),
             synced,
             repair_trigger,
             replaced: Notify::new(),
@@ -140,6 +145,7 @@ impl Volume {
             }
         }
         write.finish();
+        self.checklist.forget(key.job);
         self.corrupt.lock().unwrap().remove(&key);
         self.awaited.lock().unwrap().remove(&key);
         self.collected.lock().unwrap().remove(&key.job);
@@ -332,12 +338,17 @@ impl Volume {
     pub fn mark_corrupt(&self, key: Key, cause: &dyn std::error::Error) {
         if self.corrupt.lock().unwrap().insert(key) {
             tracing::warn!(%key, %cause, "a stored copy is bad");
+            self.checklist.forget(key.job);
             self.repair_trigger.report();
         }
     }
 
     pub fn is_corrupt(&self, key: Key) -> bool {
         self.corrupt.lock().unwrap().contains(&key)
+    }
+
+    pub fn has_corrupt(&self, job: JobId) -> bool {
+        self.corrupt.lock().unwrap().iter().any(|key| key.job == job)
     }
 
     pub fn file(&self, key: Key) -> Option<PathBuf> {
@@ -398,6 +409,7 @@ impl Volume {
 
     /// Forgets what is known of the folders, because they have been removed or replaced.
     pub fn was_replaced(&self) {
+        self.checklist.retain(|_| false);
         self.synced.lock().unwrap().clear();
         self.collected.lock().unwrap().clear();
         self.repair_trigger.report();
@@ -412,7 +424,14 @@ impl Volume {
         self.dir.as_deref()
     }
 
-    async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+    /// The objects that are in no pack.
+    pub async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        // The library takes several times as long for each file.
+        if let Some(folder) = self.dir.as_ref().map(|dir| dir.join(kind.prefix(job).as_ref())) {
+            return Ok(tokio::task::spawn_blocking(move || files_in(&folder))
+                .await
+                .map_err(io::Error::other)??);
+        }
         let listed = self.objects.list(Some(&kind.prefix(job)));
         let names = listed.try_filter_map(|meta| {
             let hash = meta.location.filename().and_then(|name| name.parse().ok());
@@ -468,6 +487,12 @@ impl Volume {
         Ok(())
     }
 
+    /// Says that an earlier process has collected the job's garbage.
+    pub fn note_collected(&self, job: JobId, needed: Needed) {
+        self.collected.lock().unwrap().insert(job);
+        self.collected_for.lock().unwrap().insert(job, needed);
+    }
+
     pub fn forget_collection(&self, job: JobId) {
         self.collected.lock().unwrap().remove(&job);
     }
@@ -491,10 +516,10 @@ mod tests {
                 let piece = Piece::from_bytes(vec![byte; bytes]);
                 volume.put(Kind::Result.key(JobId(1), piece.name().hash), Object::from_piece(&piece)).await
             };
-            put(&Arc::new(Volume::on_disk(dir.path()).unwrap()), 1).await.unwrap();
+            put(&Arc::new(Volume::on_disk(dir.path(), None).unwrap()), 1).await.unwrap();
             // That file system has no room at all.
             let reserve = DiskReserve::of(Path::new("/proc"));
-            let full = Arc::new(Volume { reserve, ..Volume::on_disk(dir.path()).unwrap() });
+            let full = Arc::new(Volume { reserve, ..Volume::on_disk(dir.path(), None).unwrap() });
             assert_eq!([put(&full, 1).await, put(&full, 2).await], [Ok(()), Err(Error::Full)]);
         }
     }

@@ -256,7 +256,7 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
     }
     let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.clone()).collect();
     let dir = config.dir.join("store");
-    Store::on_disks(&dir, &config.key, &notaries)
+    Store::on_disks_with_checklist(&dir, Some(&config.dir.join("checklist")), &config.key, &notaries)
         .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
         .map(|store| store.at_sites(&config.sites).at_revision(config.roster.changes.revision))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))

@@ -72,17 +72,27 @@ impl Notary {
         let Some(disk) = self.store.disk_reserve() else { return Ok(None) };
         let store = dir.join("store");
         let dir = if disk.is_on_same_disk(&self.disk) { dir.into() } else { store.clone() };
-        let forgotten = self.forgotten.jobs();
+        let (forgotten, volume) = (self.forgotten.jobs(), self.store.clone());
         blocking(move || {
             // A file that is written or deleted during the walk is counted twice rather than not at all, so that a busy disk never
             // seems to shrink.
             let unclaimed = DiskReserve::of(&dir);
             let free_before = unclaimed.room_bytes();
             let walk = WalkDir::new(&dir).follow_links(true).same_file_system(true);
-            let entries = walk.into_iter().filter_entry(|entry| is_own(entry, &store, &forgotten)).flatten();
+            let mut known = 0;
+            let known_bytes = |entry: &DirEntry| {
+                let job = entry.path().parent().filter(|&parent| parent == store);
+                let job = job.and_then(|_| JobId::parse_whole(entry.file_name().to_str()?));
+                job.and_then(|job| volume.known_disk_bytes(job))
+            };
+            let is_to_walk = |entry: &DirEntry| {
+                is_own(entry, &store, &forgotten)
+                    && known_bytes(entry).inspect(|bytes| known += bytes).is_none()
+            };
+            let entries = walk.into_iter().filter_entry(is_to_walk).flatten();
             let files = entries.filter_map(|entry| entry.metadata().ok()).filter(Metadata::is_file);
             let own: u64 = files.map(|file| file.len().next_multiple_of(DISK_BLOCK_BYTES)).sum();
-            Ok(Some(own.saturating_add(free_before.max(unclaimed.room_bytes()))))
+            Ok(Some((own + known).saturating_add(free_before.max(unclaimed.room_bytes()))))
         })
         .await
     }

@@ -231,7 +231,9 @@ impl Cluster {
     }
 
     pub fn start(&mut self, at: usize) {
-        let store = Store::on_disks(&self.dir(at), &key(at), &self.peers).unwrap();
+        let store =
+            Store::on_disks_with_checklist(&self.dir(at), Some(&self.checklist(at)), &key(at), &self.peers)
+                .unwrap();
         self.nodes[at] = Some(Arc::new(store.with_input_copies(self.input_copies).at_sites(&self.sites)));
         self.thaw(at);
     }
@@ -311,6 +313,10 @@ impl Cluster {
 
     pub fn dir(&self, at: usize) -> PathBuf {
         self.dir.path().join(at.to_string())
+    }
+
+    pub fn checklist(&self, at: usize) -> PathBuf {
+        self.dir(at).with_extension("checklist")
     }
 
     pub fn path(&self, at: usize, key: Key) -> PathBuf {

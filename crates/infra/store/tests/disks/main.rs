@@ -4,6 +4,7 @@ mod account;
 mod arriving;
 mod bucket;
 mod bucket_replies;
+mod checklist;
 mod cluster;
 mod full;
 mod health;
