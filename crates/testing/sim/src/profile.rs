@@ -122,6 +122,7 @@ impl Profile {
             is_upload_capped: true,
             ..Self::home(1, 1, f64::INFINITY)
         }
+        .planned(20e12 / 2.1 * f64::from(scale), Overrides::default())
     }
 
     /// The same with this many sites, each with the notaries, the link and the uploading machines that it has now.
