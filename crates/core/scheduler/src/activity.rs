@@ -189,6 +189,21 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
             state.job_mut(job.id).forecaster.observe(now, workload);
         }
     }
+    let lanes: Vec<_> =
+        state.lanes.iter().flatten().filter(|it| it.jobs.len() > 1).map(|it| it.jobs.clone()).collect();
+    for lane in lanes {
+        let mut jobs = lane.iter().filter_map(|&id| ledger.running_job(id)).filter(|job| !job.is_open());
+        let Some(first) = jobs.next() else { continue };
+        let forecaster = &state.jobs[&first.id].forecaster;
+        let Some(mut ahead_s) = forecaster.latest().and_then(|it| Some(it.eta_s? as f64)) else { continue };
+        // A job that has not begun has only guesses at its sizes.
+        let seconds_per_byte = forecaster.size_s() / first.input.bytes.max(1) as f64;
+        for job in jobs {
+            let is_alike = job.pipeline.program.name == first.pipeline.program.name;
+            let size_s = is_alike.then_some(seconds_per_byte * job.input.bytes as f64);
+            ahead_s = state.job_mut(job.id).forecaster.follow(now, ahead_s, size_s);
+        }
+    }
 }
 
 impl JobActivity {

@@ -9,7 +9,8 @@
 //! - **The critical path.** Near the end the fleet is idle, and its capacity says nothing. The slowest line must still send
 //!   what it owes, then the tasks that wait for it must run, and their outputs must cross the bottleneck.
 //!
-//! Both allow for the job's last task, and where workers leave, for doing one of the last again.
+//! A job in passes is judged by its bottleneck and its pauses so far, and one that waits for its turn by the jobs ahead of it.
+//! All allow for the job's last task, and where workers leave, for doing one of the last again.
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
 
@@ -56,6 +57,8 @@ pub(crate) struct Forecaster {
     history: VecDeque<(Duration, ResourceNeeds)>,
     /// The highest rate seen on each resource, which corrects a capacity that the scheduler has too low.
     peak_rates: [f64; Resource::ALL.len()],
+    /// What the job needs of the resource that it needs most: in all, and still.
+    needed_s: (f64, f64),
     latest: Option<Forecast>,
     /// The measurement on which that rests, and its time.
     previous: Option<(Duration, ResourceNeeds)>,
@@ -93,17 +96,43 @@ impl Forecaster {
         // Where workers leave more often than a repair takes, the job will probably end with one.
         let left = self.history.front().map_or(0, |(_, then)| workload.departures - then.departures);
         let chance = (left as f64 * workload.repair_s / window.as_secs_f64()).min(1.0);
+        let (busy, tail_s) = (self.busy(now, &workload), workload.tail_s + chance * workload.repair_s);
+        let scarcest = usages.iter().max_by(|one, other| one.left_s.total_cmp(&other.left_s));
+        let needed = usages.iter().map(|it| (it.done_s + it.left_s, it.left_s));
+        self.needed_s = needed.fold((0.0, 0.0), |most, it| if it > most { it } else { most });
+        // The fleet is idle between two passes, and was so for about as long before each that has begun.
+        let in_passes = |([begun, left], scarcest): ([f64; 2], &ResourceUsage)| {
+            let idle_s = (age.as_secs_f64() - busy.seconds(scarcest.resource)).max(0.0);
+            (scarcest.left_s + left * idle_s / begun + tail_s).ceil() as u64
+        };
+        let eta_s = eta_s(&usages, workload.slowest_line_s, tail_s);
         self.latest = Some(Forecast {
             work_done_percent: work_done_percent(&usages),
-            eta_s: eta_s(&usages, workload.slowest_line_s, workload.tail_s + chance * workload.repair_s),
+            eta_s: eta_s.map(|eta_s| workload.passes.zip(scarcest).map_or(eta_s, in_passes)),
             bytes_moved: workload.bytes_moved as u64,
-            busy: self.busy(now, &workload),
+            busy,
         });
         self.previous = Some((now, workload.clone()));
         if self.history.back().is_none_or(|(at, _)| *at + window / SAMPLES_PER_WINDOW <= now) {
             self.history.push_back((now, workload));
         }
         self.next_due = now + PERIOD;
+    }
+
+    /// The seconds for which the whole job keeps its bottleneck busy.
+    pub fn size_s(&self) -> f64 {
+        self.needed_s.0
+    }
+
+    /// The job runs after one that ends in `ahead_s`, and its size is `size_s` if that is known better than its own figures tell.
+    /// Returns its own time left. Its pace so far says nothing, and is forgotten.
+    pub fn follow(&mut self, now: Duration, ahead_s: f64, size_s: Option<f64>) -> f64 {
+        let (own_s, left_s) = self.needed_s;
+        let share_left = if own_s > 0.0 { left_s / own_s } else { 1.0 };
+        let eta_s = ahead_s + share_left * size_s.unwrap_or(own_s);
+        self.began = self.began.max(Some(now.saturating_sub(4 * WINDOW_MIN)));
+        self.latest.iter_mut().for_each(|latest| latest.eta_s = Some(eta_s.ceil() as u64));
+        eta_s
     }
 
     fn busy(&self, now: Duration, workload: &ResourceNeeds) -> Busy {

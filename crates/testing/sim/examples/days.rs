@@ -49,5 +49,9 @@ fn main() {
             describe(day),
             describe(control)
         );
+        runs.sort_by(|one, other| {
+            one.1.eta_errors.worst_of_total.total_cmp(&other.1.eta_errors.worst_of_total)
+        });
+        println!("  at worst, {}", runs[runs.len() - 1].1.eta_errors);
     }
 }

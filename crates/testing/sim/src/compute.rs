@@ -37,7 +37,8 @@ impl Sim {
         // Tasks share the cores, but none can use more than one.
         let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
         let time = TimeSpent { computing: Duration::from_secs_f64(seconds), ..TimeSpent::default() };
-        if time.is_worth_reporting() {
+        // A real mapper reports because its download takes long.
+        if time.is_worth_reporting() || task.stage == 0 && kind.runs_kernel() && seconds > 0.0 {
             self.report(who, Report::Spent { attempt: id, time });
         }
         self.at(

@@ -9,7 +9,7 @@ use assay_dataflow::JobId;
 use assay_tidewater::plan::Overrides;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{Behaviour, MachineModel, NodeIndex, Sim, profile::Profile};
+use crate::{Behaviour, EtaErrors, MachineModel, NodeIndex, Sim, profile::Profile};
 
 /// No day lasts longer, in virtual time.
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -44,6 +44,8 @@ pub struct DayReport {
     pub regenerated: u64,
     /// Tasks that notaries ran.
     pub notary_runs: u64,
+    /// How good the last job's ETAs were, from when it was submitted.
+    pub eta_errors: EtaErrors,
 }
 
 impl Day {
@@ -66,16 +68,22 @@ impl Day {
         let mut fleet = Fleet::new(self, seed);
         let mut jobs: Vec<JobId> = Vec::new();
         let mut ends = vec![None; self.jobs];
-        let mut mapped = None;
+        let (mut mapped, mut submitted, mut etas) = (None, 0.0, Vec::<(f64, Option<u64>)>::new());
         while ends.contains(&None) {
             while jobs.len() < self.jobs && !(self.is_in_turn && ends[..jobs.len()].contains(&None)) {
                 jobs.push(fleet.grid.submit(self.profile.job.clone()));
+                (submitted, etas) = (fleet.grid.now().as_secs_f64(), Vec::new());
             }
             fleet.step();
             let now = fleet.grid.now();
             assert!(now < DAY, "seed {seed}: a job is stuck");
             for (&job, end) in jobs.iter().zip(&mut ends).filter(|(_, end)| end.is_none()) {
                 *end = fleet.grid.job(job).ending.as_ref().map(|_| now.as_secs_f64());
+            }
+            let age = now.as_secs_f64() - submitted;
+            if etas.last().is_none_or(|&(at, _)| age >= at + 1.0) {
+                let last = fleet.grid.activity().jobs.remove(&jobs[jobs.len() - 1]);
+                etas.push((age, last.and_then(|job| job.forecast?.eta_s)));
             }
             let first = fleet.grid.job(jobs[0]);
             if mapped.is_none() && first.counts(0).committed == first.pipeline.stage(0).tasks {
@@ -86,6 +94,7 @@ impl Day {
         assert!(jobs.iter().all(|&job| fleet.grid.is_right(job)), "seed {seed}: a job is wrong");
         let progress = || jobs.iter().map(|&job| fleet.grid.job(job).progress);
         DayReport {
+            eta_errors: EtaErrors::of(&etas, ends[self.jobs - 1].unwrap_or_default() - submitted),
             ends: ends.into_iter().flatten().collect(),
             mapped: mapped.unwrap_or_default(),
             bytes_from_notaries: fleet.grid.totals().bytes_from_notaries,

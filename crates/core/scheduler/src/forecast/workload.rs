@@ -67,6 +67,8 @@ pub(crate) struct ResourceNeeds {
     pub(super) repair_s: f64,
     /// How many workers have left the fleet so far.
     pub(super) departures: u64,
+    /// If it runs in passes: about how many have begun, and how many have not.
+    pub(super) passes: Option<[f64; 2]>,
     pub(super) bytes_moved: f64,
     pub(super) notary_cpu_s: f64,
 }
@@ -77,7 +79,7 @@ impl ResourceNeeds {
         let links = state.throughput.fleet();
         let [cores, notary_cores] = [state.cores.workers, state.cores.notaries].map(|it| it as f64);
         let mut workload =
-            Self::with_capacities([links.usable_rate, 0.0, links.notary_rate, cores, notary_cores]);
+            Self::with_capacities([links.measured_rate, 0.0, links.notary_rate, cores, notary_cores]);
         workload.notary_cpu_s = state.jobs[&job.id].notary_cpu.as_secs_f64();
         (workload.slowest_line_s, workload.departures) = (slowest_line_s(state, job), state.fleet.departures);
         let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
@@ -88,6 +90,7 @@ impl ResourceNeeds {
             workload.add_transfers(&stage, bytes, share_held_up);
             workload.add_computing(&stage);
             workload.add_last_task(&stage, bytes);
+            workload.passes = stage.passes().or(workload.passes);
             read = bytes.forwarded;
         }
         workload
@@ -205,9 +208,18 @@ impl StageProgress<'_> {
     /// Sizes come from the outputs so far. While there is none, they are the scheduler's own assumption.
     fn bytes(&self, read: f64) -> StageBytes {
         let (counts, tasks) = (self.job.counts(self.stage), self.job.pipeline.stage(self.stage).tasks);
+        let has_large_tasks =
+            (0..=self.stage).any(|it| self.state.stage(self.job.id, it).skew.large().next().is_some());
         let written = match counts.current {
             0 if self.job.pipeline.producer_stage(self.stage).is_none() => read * GROWTH_ASSUMED as f64,
             0 => read / GROWTH_ASSUMED as f64,
+            // A large task's output is made on a notary, and would only mislead about the others.
+            _ if has_large_tasks => self
+                .state
+                .stage(self.job.id, self.stage)
+                .output_bytes
+                .get()
+                .map_or(read / GROWTH_ASSUMED as f64, |each| each as f64 * f64::from(tasks)),
             current => counts.bytes as f64 / f64::from(current) * f64::from(tasks),
         };
         StageBytes { read, written, forwarded: written * self.share_forwarded() }
@@ -233,6 +245,13 @@ impl StageProgress<'_> {
         }
     }
 
+    fn passes(&self) -> Option<[f64; 2]> {
+        let pass = Some(&self.state.stage(self.job.id, self.stage).pass).filter(|it| it.is_partial())?;
+        let reducers = self.job.pipeline.consumers(TaskId::new(self.stage, 0)).len() as u32;
+        let present = pass.reducers.among(reducers);
+        Some([present.end, reducers - present.end].map(|it| f64::from(it) / present.len().max(1) as f64))
+    }
+
     fn share(&self, tasks: impl Into<f64>) -> f64 {
         (tasks.into() / f64::from(self.job.pipeline.stage(self.stage).tasks)).min(1.0)
     }
@@ -244,9 +263,18 @@ impl StageProgress<'_> {
         let pieces =
             f64::from(demand.readers) * job.pipeline.reads(TaskId::new(stage, 0)).producers.len() as f64;
         let arrived = if pieces > 0.0 { (1.0 - demand.pieces_lacking as f64 / pieces).max(0.0) } else { 0.0 };
-        self.share(
-            f64::from(job.counts(stage).current) + f64::from(state.stage(job.id, stage).making) * arrived,
-        )
+        let (soft, tasks) = (state.stage(job.id, stage), job.pipeline.stage(stage).tasks);
+        let usual = self.share(f64::from(job.counts(stage).current) + f64::from(soft.making) * arrived);
+        let beyond_usual = |index| {
+            let id = TaskId::new(stage, index);
+            let sources = job.pipeline.producers(id).count() as f64;
+            let lacking =
+                state.attempts_at(job.id, id).filter_map(|it| Some(it.reading.as_ref()?.lacking().count()));
+            let arrived = lacking.min().map_or(0.0, |lacking| 1.0 - lacking as f64 / sources);
+            soft.skew.share(index, tasks)
+                * (if job.task(id).output.is_some() { 1.0 } else { arrived } - usual)
+        };
+        usual + soft.skew.large().filter(|&index| index < tasks).map(beyond_usual).sum::<f64>()
     }
 
     /// The share of its outputs that has reached the notaries, to be sealed or stored.

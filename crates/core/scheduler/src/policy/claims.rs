@@ -59,7 +59,12 @@ pub(crate) fn reading(
     }
     let (first, sources, share) = if kind.runs_kernel() {
         let (first, reads) = (job.pipeline.producers(task).next()?, job.pipeline.reads(task));
-        (first, reads.producers, share_of_piece(job, first, reads.piece))
+        let skew = &state.stage(job.id, task.stage).skew;
+        let share = match skew.large().next() {
+            Some(_) => skew.share(task.index, job.pipeline.stage(task.stage).tasks),
+            None => share_of_piece(job, first, reads.piece),
+        };
+        (first, reads.producers, share)
     } else {
         let pieces = job.pipeline.pieces(task);
         let read = if kind == AttemptKind::SpotCheck { spot_check_pieces(pieces) } else { pieces };

@@ -76,7 +76,8 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
 /// The share of each of a stage's outputs that is for reducers which have yet to start.
 pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
     job.pipeline.shuffled_to(stage).map_or(0.0, |reducers| {
-        f64::from(state.stage(job.id, reducers).queued) / f64::from(job.pipeline.stage(reducers).tasks)
+        let soft = state.stage(job.id, reducers);
+        f64::from(soft.queued) * soft.skew.usual_share(job.pipeline.stage(reducers).tasks)
     })
 }
 

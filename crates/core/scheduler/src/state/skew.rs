@@ -44,6 +44,22 @@ impl Skew {
         self.times.get(&reducer).copied().unwrap_or(1)
     }
 
+    /// The share of a mapper's output that is for one of so many reducers.
+    pub fn share(&self, reducer: u32, reducers: u32) -> f64 {
+        let (all, large) = (f64::from(reducers), self.times.values().map(|&it| f64::from(it)).sum::<f64>());
+        // The others are taken to have a tenth at least, whatever has been said.
+        let of_large = (large / all).min(0.9);
+        match self.times.get(&reducer) {
+            Some(&times) => of_large * f64::from(times) / large,
+            None => (1.0 - of_large) / (all - self.times.len() as f64).max(1.0),
+        }
+    }
+
+    /// The same for one that is not large.
+    pub fn usual_share(&self, reducers: u32) -> f64 {
+        self.share(u32::MAX, reducers)
+    }
+
     /// The reducers that are large.
     pub fn large(&self) -> impl Iterator<Item = u32> {
         self.times.keys().copied()

@@ -122,6 +122,8 @@ pub(crate) struct FleetUplinks {
     pub total_rate: f64,
     /// What their shares of a job can use of that. So one very fast line makes no other seem superfluous.
     pub usable_rate: f64,
+    /// The same, if the lines that have not been measured are like those that have. No decision reads it.
+    pub measured_rate: f64,
     /// What the notaries' links carry together.
     pub notary_rate: f64,
     /// The seconds that the whole fleet needs for all that it has yet to send.
@@ -141,6 +143,7 @@ impl Default for FleetUplinks {
             fast_rate: rate,
             total_rate: rate,
             usable_rate: rate,
+            measured_rate: rate,
             notary_rate: 0.0,
             unsent_s: 0.0,
             typical_load_s: 0.0,
