@@ -6,6 +6,7 @@ mod attempt;
 mod census;
 mod demand;
 mod fleet;
+mod interruption;
 mod invariants;
 mod job;
 mod meter;
@@ -40,6 +41,7 @@ pub(crate) use self::{
     census::FleetDisks,
     demand::{Credibility, Demand, ReadProgress},
     fleet::{FleetCores, FleetState, RunnerRank},
+    interruption::Interruption,
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample, RecentMedian},
     pass::Pass,

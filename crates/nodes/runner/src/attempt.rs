@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     io,
     panic::AssertUnwindSafe,
     sync::{Arc, Mutex, OnceLock},
@@ -35,6 +36,9 @@ use crate::{
 /// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are answered even
 /// by a runner that is never idle.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(10);
+
+/// A restart loses what has been fetched for at most this long. Inputs that come sooner never touch the disk for its sake.
+const SAVE_PERIOD: Duration = Duration::from_secs(2);
 
 /// One try by this runner at one thing that a task needs. Its methods are the steps: fetch, run, store and sign.
 pub struct Attempt {
@@ -178,6 +182,8 @@ impl Attempt {
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
         let inputs = self.inputs().await?;
         let outcome = self.run(&inputs).await?;
+        let input_cache = self.input_cache.clone();
+        tokio::task::spawn_blocking(move || input_cache.drop_spare_copies());
         let Assignment { task, kind, .. } = *self.assignment;
         tracing::debug!(?task, ?kind, spent = ?self.spent.lock().unwrap(), "finished an attempt");
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
@@ -206,7 +212,14 @@ impl Attempt {
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         let began = Instant::now();
-        let inputs = Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await?;
+        if input_cache.is_unclaimed() {
+            let input_cache = input_cache.clone();
+            tokio::task::spawn_blocking(move || input_cache.verify_recovered()).await?;
+        }
+        let inputs = tokio::select! {
+            inputs = Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)) => inputs?,
+            never = keep_saving(node, input_cache) => match never {},
+        };
         self.spent.lock().unwrap().fetching += began.elapsed();
         if let Some(pipeline) = sources.final_pipeline() {
             Arc::make_mut(assignment).pipeline = pipeline.clone();
@@ -394,6 +407,18 @@ impl Attempt {
         Fetcher {
             client: PeerClient { node: &self.node, capability: &self.capability },
             input_cache: &self.input_cache,
+        }
+    }
+}
+
+async fn keep_saving(node: &Arc<RunnerNode>, input_cache: &Arc<InputCache>) -> Infallible {
+    loop {
+        tokio::time::sleep(SAVE_PERIOD).await;
+        let (node, input_cache) = (node.clone(), input_cache.clone());
+        let saved =
+            tokio::task::spawn_blocking(move || input_cache.save_from_memory(&node.output_store)).await;
+        if let Ok(Err(error)) = saved {
+            tracing::debug!(%error, "could not save fetched pieces");
         }
     }
 }

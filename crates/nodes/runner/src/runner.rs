@@ -25,7 +25,7 @@ use crate::{
 /// Dropping it is like a crash: attempts stop, peers are told nothing, and its outputs stay on disk.
 pub struct Runner {
     node: Arc<RunnerNode>,
-    _tasks: [AbortOnDropHandle<()>; 4],
+    _tasks: [AbortOnDropHandle<()>; 5],
 }
 
 /// What a runner is doing.
@@ -57,6 +57,13 @@ pub struct RunnerStatus {
 pub fn release() -> String {
     let pose = if cfg!(feature = "lab") { std::env::var("ASSAY_LAB_RELEASE").ok() } else { None };
     pose.unwrap_or_else(|| assay_protocol::RELEASE.to_owned())
+}
+
+/// The leader gives a task back to a PC that has rebooted within minutes, or not at all.
+async fn drop_unclaimed_inputs(node: Arc<RunnerNode>) {
+    tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
+    let _ = tokio::task::spawn_blocking(move || node.output_store.drop_unclaimed_inputs()).await;
+    std::future::pending().await
 }
 
 impl Runner {
@@ -104,6 +111,7 @@ impl Runner {
         let tasks = [
             watched(&node, "uplink", async move { uplink_owner.peers.dispatch().await }),
             watched(&node, "progress reports", progress::report(node.clone())),
+            watched(&node, "unclaimed inputs", drop_unclaimed_inputs(node.clone())),
             watched(&node, "session", session::maintain(node.clone())),
             watched(&node, "serving", async move { served.role.serve(served.clone()).await }),
         ];

@@ -84,7 +84,7 @@ impl SimDisk {
         self.kept_inputs.remove(&key).inspect(|(_, bytes)| self.kept_bytes -= bytes)
     }
 
-    /// Kept inputs do not outlive their process.
+    /// A notary's kept inputs do not outlive its process.
     pub fn drop_inputs(&mut self) {
         (self.kept_inputs, self.kept_bytes) = Default::default();
     }

@@ -203,7 +203,9 @@ impl Sim {
         self.break_transfers_from(who);
         let node = &mut self.nodes[who];
         (node.is_up, node.is_connected) = (false, false);
-        node.disk.drop_inputs();
+        if node.is_notary {
+            node.disk.drop_inputs();
+        }
         node.cpu = FifoServer::default();
         if loses_disk {
             node.disk = SimDisk::default();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_protocol::{AttemptKind, Inventory, LargePiece, Report};
 use assay_sim::{
-    Behaviour, Sim,
+    Assigned, Behaviour, Sim,
     days::{Day, Situation},
     profile::tidewater_job,
 };
@@ -17,6 +17,7 @@ fn queued_jobs_end_in_turn_and_no_later_than_if_each_were_submitted_after_the_la
     let (mean_wait, queued, in_turn) = Situation::Queue.run(1, 1);
     assert!(mean_wait <= 1.05 && queued.last() <= in_turn.last(), "{queued:?} against {in_turn:?}");
     assert!(queued.ends.is_sorted(), "{queued:?}");
+    assert!(queued.eta_errors.share_within_a_quarter > 0.9, "the last one's ETA: {}", queued.eta_errors);
 }
 
 #[test]
@@ -39,6 +40,40 @@ fn a_crowd_that_comes_after_the_mapping_is_used_and_costs_at_most_the_input_agai
 fn pcs_that_reboot_keep_their_work() {
     let (bytes_sent, rough, calm) = Situation::Reboots.run(1, 1);
     assert!(bytes_sent <= 1.3, "{rough:?} against {calm:?}");
+}
+
+#[test]
+fn a_reducer_goes_back_to_its_pc_after_a_reboot_and_to_another_if_that_stays_away() {
+    for comes_back in [true, false] {
+        let day = Day::calm(16, 4e8);
+        let (mut grid, workers) = grid_with(&day, 16, Behaviour::Honest);
+        let job = grid.submit(day.profile.job.clone());
+        assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(1).committed >= 8));
+        let is_unfinished =
+            |it: &&Assigned| it.task.stage == 1 && grid.job(job).task(it.task).output.is_none();
+        let &Assigned { who, task, .. } = grid.assigned().iter().find(is_unfinished).unwrap();
+        // The leader waits only where it has seen PCs return.
+        let other = workers.into_iter().find(|&it| it != who).unwrap();
+        grid.kill(other, false);
+        grid.step();
+        grid.restart(other);
+        grid.run_for(SECOND / 2);
+
+        grid.kill(who, false);
+        grid.run_for(3 * SECOND);
+        if comes_back {
+            grid.restart(who);
+        }
+        grid.run_for(60 * SECOND);
+        let mut runs = grid.assigned().iter().filter(|it| it.task == task && it.kind == AttemptKind::Produce);
+        assert_eq!(runs.nth(1).map(|it| it.who == who), Some(comes_back));
+    }
+}
+
+#[test]
+fn the_eta_of_a_job_in_passes_is_within_a_quarter() {
+    let (_, day, _) = Situation::Disks(50).run(1, 1);
+    assert!(day.eta_errors.worst_of_remaining <= 0.25, "{}", day.eta_errors);
 }
 
 #[test]

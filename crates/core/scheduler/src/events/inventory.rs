@@ -146,6 +146,7 @@ fn note_claim(state: &mut State, job: &Job, task: TaskId, worker: NodeId) {
     let is_nearly_restored = state.attempts_at(job.id, task).any(is_far_on);
     let soft = state.task_mut(job.id, task);
     soft.wants_copy |= is_nearly_restored;
+    soft.held_since = now;
     soft.absence.end(now, patience, unnoticed);
     soft.strangers_believed += u8::from(!claims::is_signer(job, task, worker));
     if job.feeds_a_shuffle(task.stage) {

@@ -102,6 +102,7 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     let is_costly = kind == AttemptKind::Restore || SlotPool::of(job, id, kind) == SlotPool::Wide;
     let soft = state.task(job.id, id);
     let must_wait = state.now < soft.retry_at
+        || soft.interruption.as_ref().is_some_and(|it| it.kind == kind)
         || kind == AttemptKind::Restore && !soft.wants_copy && state.now < soft.absence.awaited_until
         || is_costly && state.is_expecting_runners()
         || kind == AttemptKind::Restore && !state.takeover.unread_pages.is_empty()

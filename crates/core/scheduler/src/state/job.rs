@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    Absence, Admission, AttemptState, Demand, POOLS, Pass, Place, Principal, SlotPool, Waits,
+    Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Place, Principal, SlotPool, Waits,
     meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
@@ -199,7 +199,7 @@ pub(crate) struct TaskState {
     pub is_held: bool,
     /// It is held, and may be read: it has passed its spot check, if it needs one.
     pub available: bool,
-    /// When an attempt last gave it a holder. Nothing measured before then is about this output.
+    /// When it last got a holder. Nothing measured before then is about this output.
     pub held_since: Duration,
     /// When its readers last waited for the store, and not for its holders. Nor is anything that was measured before then.
     pub unasked_at: Duration,
@@ -207,6 +207,7 @@ pub(crate) struct TaskState {
     /// occasional burst does not reset it.
     pub slow_for: Duration,
     pub absence: Absence,
+    pub interruption: Option<Box<Interruption>>,
     /// Its holders have been too slow for long enough, so another worker is to make it again.
     pub wants_copy: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.

@@ -8,14 +8,18 @@
 use std::time::Duration;
 
 use assay_commitment::NodeId;
-use assay_ledger::Ledger;
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
 use assay_liveness::LEASE;
-use assay_protocol::{AttemptId, ToRunner};
+use assay_protocol::{AttemptId, AttemptKind, ToRunner};
 
 use super::{attempts, prefetch};
 use crate::{
-    policy::redo::outputs,
-    state::{RunnerState, State},
+    policy::{
+        needs,
+        redo::{attempts::awaited_until, outputs},
+    },
+    state::{AttemptState, Interruption, RunnerState, SlotPool, State},
 };
 
 pub(crate) fn suspect(state: &mut State, id: NodeId) {
@@ -38,10 +42,71 @@ pub(crate) fn has_lease_ended(runner: &RunnerState, now: Duration) -> bool {
 
 /// Forgets a runner, with all that it runs and holds.
 pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
-    state.attempts_of(id).into_iter().for_each(|attempt| fail_even_if_reported(state, ledger, attempt));
-    forget_outputs(state, ledger, id);
+    let may_be_rebooting = outputs::do_leavers_return(state)
+        && state.fleet.get(id).is_some_and(|it| !it.leaving)
+        && ledger.members().admit(id).is_ok();
+    for attempt in state.attempts_of(id) {
+        if may_be_rebooting {
+            await_return(state, ledger, attempt);
+        }
+        fail_even_if_reported(state, ledger, attempt);
+    }
+    forget_outputs(state, ledger, id, may_be_rebooting);
     state.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| _ = stage.given.remove(&id));
     state.fleet.remove(id);
+}
+
+/// Keeps an attempt's task for its worker. The attempt still counts as failed, which bounds how often that happens.
+fn await_return(state: &mut State, ledger: &Ledger, id: AttemptId) {
+    let attempt = &state.attempts[&id];
+    let AttemptState {
+        job,
+        task,
+        runner: worker,
+        kind,
+        started,
+        clock_start,
+        has_waited_for_repair,
+        is_overtaken,
+        ..
+    } = *attempt;
+    // A worker that was silent has been waited for already.
+    let was_heard = state.fleet.get(worker).is_some_and(|it| it.suspect_since.is_none());
+    let job = ledger.running_job(job).filter(|_| was_heard);
+    if let Some((job, awaited_until)) = job.and_then(|job| Some((job, awaited_until(state, job, attempt)?))) {
+        let interruption = Interruption {
+            worker,
+            kind,
+            awaited_until,
+            started,
+            clock_start,
+            has_waited_for_repair,
+            is_overtaken,
+        };
+        state.task_mut(job.id, task).interruption = Some(interruption.into());
+    }
+}
+
+/// Gives a task back to the worker that it is kept for, if that has returned, or gives up waiting.
+pub(super) fn resume(state: &mut State, job: &Job, id: TaskId, needed: Option<AttemptKind>) {
+    let Some(&it) = state.task(job.id, id).interruption.as_deref() else { return };
+    let is_awaited = needed == Some(it.kind)
+        && state.now < it.awaited_until
+        && needs::is_ready(state, job, id, it.kind)
+        && !state.attempts_at(job.id, id).any(AttemptState::is_making);
+    let is_able = |worker: &RunnerState| worker.serves(SlotPool::Wide) && worker.can_run(&job.pipeline);
+    if is_awaited && !state.fleet.get(it.worker).is_some_and(is_able) {
+        return;
+    }
+    state.task_mut(job.id, id).interruption = None;
+    if is_awaited {
+        let attempt = attempts::assign(state, job, id, it.kind, it.worker);
+        state.attempts.entry(attempt).and_modify(|attempt| {
+            (attempt.started, attempt.clock_start) = (it.started, it.clock_start);
+            (attempt.has_waited_for_repair, attempt.is_overtaken) =
+                (it.has_waited_for_repair, it.is_overtaken);
+        });
+    }
 }
 
 /// An answer that is on its way into the log may still be accepted, but the attempt counts as failed, since the output
@@ -51,11 +116,9 @@ fn fail_even_if_reported(state: &mut State, ledger: &Ledger, attempt: AttemptId)
     attempts::fail(state, ledger, attempt);
 }
 
-fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
+fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId, may_be_rebooting: bool) {
     let Some(runner) = state.fleet.get(id) else { return };
     let left_at = runner.suspect_since.unwrap_or(state.now);
-    let may_be_rebooting =
-        outputs::do_leavers_return(state) && !runner.leaving && ledger.members().admit(id).is_ok();
     let account = runner.account;
     for (job, task) in state.holdings_of(id) {
         state.fleet.penalize(id, state.now, Duration::ZERO);

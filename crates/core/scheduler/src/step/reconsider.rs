@@ -8,7 +8,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::Rng;
 
-use super::attempts;
+use super::{attempts, presence};
 use crate::{
     ProposalId, backstop,
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
@@ -60,6 +60,7 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     set_wants_inputs(state, job, id, needs.run.is_some() || is_rescued || !job.task(id).auditors.is_empty());
     draw_auditors(state, rng, ledger, job, id);
     pursue_audits(state, job, id);
+    presence::resume(state, job, id, needs.run);
     for kind in needs.kinds() {
         match needs::start(state, job, id, kind) {
             Readiness::Now => {
@@ -103,11 +104,10 @@ fn refresh_availability(state: &mut State, job: &Job, id: TaskId) {
         (is_held && audits::may_be_announced(job, id), root.filter(|_| audits::may_be_announced(job, id)));
     let (now, stage) = (state.now, state.stage_mut(job.id, id.stage));
     let soft = &mut stage.tasks[id.index as usize];
-    // However its last holder let go of it, a return must not cancel a copy that was due, or about to be.
     if std::mem::replace(&mut soft.is_held, is_held) && !is_held {
         soft.absence.begin(now);
-        soft.wants_copy |= !soft.slow_for.is_zero();
     }
+    // A holder does not cancel a copy that is due by being away for a moment.
     soft.wants_copy &= is_usable;
     if std::mem::take(&mut soft.holders_changed) | (std::mem::replace(&mut soft.announced, root) != root) {
         stage.changed.insert(id.index);

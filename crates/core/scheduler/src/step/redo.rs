@@ -108,6 +108,11 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
         }
         let is_slow = is_candidate && outputs::are_holders_slow(state, job, id);
         let (step, window) = (state.now - state.last_tick, state.rate_window());
+        let soft = state.task(job.id, id);
+        // Being away, or not yet measured, makes up for nothing.
+        if !is_slow && (!soft.is_held || state.now < soft.held_since + outputs::unnoticed_time(state)) {
+            continue;
+        }
         let slow_for = &mut state.task_mut(job.id, redone).slow_for;
         // The first sign of slowness comes at the end of a whole window of it.
         *slow_for = if is_slow { window.max(*slow_for + step) } else { slow_for.saturating_sub(step) };

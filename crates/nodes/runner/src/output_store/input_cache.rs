@@ -1,15 +1,23 @@
 //! Fetched pieces, by name: in memory while there is room, and then in scratch files.
+//!
+//! On a worker, a task's cache [outlives the process](super::saved_inputs).
 
 use std::{
-    collections::HashMap,
-    io,
+    collections::{HashMap, HashSet},
+    fs::OpenOptions,
+    io::{self, Write},
     sync::{Arc, Mutex},
 };
 
 use assay_commitment::{Decoder, Extent, Piece, PieceRef, Position};
 use tempfile::NamedTempFile;
 
-use super::{HeldOutput, OutputStore, budget::Allocation, check};
+use super::{
+    HeldOutput, OutputStore,
+    budget::Allocation,
+    check,
+    saved_inputs::{InputIndex, ListedPiece},
+};
 
 /// Smaller pieces share one file. They are written only when whole, so a broken transfer leaves nothing there.
 const SHARED_BYTES_MAX: u64 = 128 << 10;
@@ -24,6 +32,20 @@ pub struct InputCache {
     shared: Mutex<Option<Extent>>,
     /// Its pieces may wait for hours, so they take no memory.
     is_on_disk: bool,
+    /// Present if its pieces are to outlive the process.
+    index: Option<Mutex<InputIndex>>,
+    /// What an earlier process left, until an attempt wants it.
+    recovered: Mutex<Vec<ListedPiece>>,
+    spare: Mutex<SpareCopies>,
+}
+
+/// Copies on disk of the pieces that are in memory. Only the next process would read them, so any other write may evict them.
+#[derive(Default)]
+struct SpareCopies {
+    /// The free end of their file.
+    end: Option<Extent>,
+    saved: HashSet<PieceRef>,
+    allocations: Vec<Allocation>,
 }
 
 /// What keeps a cached piece's bytes in existence, and accounts for them.
@@ -39,6 +61,59 @@ pub enum Backing {
 impl InputCache {
     pub fn on_disk() -> Self {
         Self { is_on_disk: true, ..Self::default() }
+    }
+
+    pub(super) fn saved_in(index: InputIndex, recovered: Vec<ListedPiece>) -> Self {
+        Self { index: Some(index.into()), recovered: recovered.into(), ..Self::default() }
+    }
+
+    /// Whether it has pieces from an earlier process, and no attempt has wanted them yet.
+    pub fn is_unclaimed(&self) -> bool {
+        !self.recovered.lock().unwrap().is_empty()
+    }
+
+    /// Takes in those of an earlier process's pieces that are whole. Blocks.
+    pub fn verify_recovered(&self) {
+        let recovered = std::mem::take(&mut *self.recovered.lock().unwrap());
+        for (name, at, allocation) in recovered {
+            if let Ok(piece) = Piece::verify_file(name, at) {
+                self.insert(piece, Backing::Allocated(allocation));
+            }
+        }
+    }
+
+    /// Copies the pieces that are only in memory to disk, as long as that stays half empty. Blocks.
+    pub fn save_from_memory(&self, output_store: &OutputStore) -> io::Result<()> {
+        let (Some(index), mut spare) = (&self.index, self.spare.lock().unwrap()) else { return Ok(()) };
+        let unsaved = |(piece, backing): &(Piece, Backing)| {
+            let is_unsaved = matches!(backing, Backing::Allocated(_)) && !spare.saved.contains(&piece.name());
+            Some((piece.name(), piece.in_memory().filter(|_| is_unsaved)?.clone()))
+        };
+        let pieces: Vec<_> = self.pieces.lock().unwrap().values().filter_map(unsaved).collect();
+        let bytes = pieces.iter().map(|(name, _)| name.bytes).sum();
+        let Some(mut allocation) = output_store.allocate_spare_disk(bytes).filter(|_| bytes > 0) else {
+            return Ok(());
+        };
+        // An error deletes the earlier copies too.
+        let mut copies = std::mem::take(&mut *spare);
+        let mut end = copies.end.take().map_or_else(|| new_file(output_store), Ok)?;
+        let (mut file, mut listed) = (OpenOptions::new().append(true).open(&*end.file)?, Vec::new());
+        for (name, bytes) in pieces {
+            file.write_all(&bytes)?;
+            listed.push((name, end.clone()));
+            end.offset += name.bytes;
+        }
+        index.lock().unwrap().list(output_store.scratch(), &listed)?;
+        allocation.note_written();
+        copies.saved.extend(listed.iter().map(|&(name, _)| name));
+        copies.allocations.push(allocation);
+        *spare = SpareCopies { end: Some(end), ..copies };
+        Ok(())
+    }
+
+    /// Deletes the copies that [`save_from_memory`](Self::save_from_memory) has made. Returns whether there were any.
+    pub fn drop_spare_copies(&self) -> bool {
+        !std::mem::take(&mut *self.spare.lock().unwrap()).allocations.is_empty()
     }
 
     pub fn get(&self, name: PieceRef) -> Option<Piece> {
@@ -73,9 +148,7 @@ impl InputCache {
             return Ok((Decoder::new(name, None), Backing::Allocated(allocation)));
         }
         let allocation = output_store.allocate_disk(name.bytes)?;
-        let new_file = || {
-            io::Result::Ok(Extent::start_of(NamedTempFile::new_in(output_store.scratch())?.into_temp_path()))
-        };
+        let new_file = || new_file(output_store);
         let at = if name.bytes > SHARED_BYTES_MAX {
             new_file()?
         } else {
@@ -84,6 +157,10 @@ impl InputCache {
             *shared = Some(Extent { offset: at.offset + name.bytes, ..at.clone() });
             at
         };
+        if let Some(index) = &self.index {
+            // Without the entry, a restart only costs this piece.
+            let _ = index.lock().unwrap().list(output_store.scratch(), &[(name, at.clone())]);
+        }
         Ok((Decoder::new(name, Some(at)), Backing::Allocated(allocation)))
     }
 
@@ -103,6 +180,10 @@ impl InputCache {
             }
         }
     }
+}
+
+fn new_file(output_store: &OutputStore) -> io::Result<Extent> {
+    Ok(Extent::start_of(NamedTempFile::new_in(output_store.scratch())?.into_temp_path()))
 }
 
 /// A piece on its way into an [`InputCache`]. If this is dropped half way, the cache keeps what has been verified.

@@ -9,6 +9,7 @@ mod input_cache;
 mod output;
 mod prefetched;
 pub(crate) mod record;
+mod saved_inputs;
 mod writer;
 
 use std::{
@@ -32,6 +33,7 @@ use self::{
     budget::{Allocation, ByteBudget},
     prefetched::Prefetched,
     record::{RecordFile, RecordHeader},
+    saved_inputs::InputIndex,
 };
 pub use self::{
     input_cache::{Arrival, InputCache},
@@ -68,6 +70,8 @@ pub struct OutputStore {
     disk: ByteBudget,
     reserve: DiskReserve,
     logged_bytes_max: u64,
+    /// Whether the pieces that are fetched for a task outlive the process.
+    saves_inputs: bool,
     output_memory: ByteBudget,
     input_memory: ByteBudget,
     /// For where the pieces of outputs are.
@@ -76,7 +80,7 @@ pub struct OutputStore {
 }
 
 impl OutputStore {
-    /// Opens the store in `dir`, with whatever outputs an earlier process left there.
+    /// Opens the store in `dir`, with whatever outputs and inputs an earlier process left there.
     pub fn open(dir: &Path, limits: &Limits) -> io::Result<Self> {
         let output_store = Self {
             // The name is part of the released format of a worker's folder.
@@ -90,12 +94,16 @@ impl OutputStore {
             disk: ByteBudget::new(limits.disk_bytes),
             reserve: DiskReserve::default(),
             logged_bytes_max: LOGGED_BYTES_MAX,
+            saves_inputs: true,
             output_memory: ByteBudget::new(limits.cache_bytes()),
             input_memory: ByteBudget::new(limits.cache_bytes()),
             index_memory: ByteBudget::new(limits.cache_bytes()),
             sink_bytes: limits.sink_bytes().into(),
         };
-        let _ = fs::remove_dir_all(&output_store.scratch);
+        for (reader, index, pieces) in saved_inputs::recover(&output_store.scratch, &output_store.disk) {
+            let input_cache = Arc::new(InputCache::saved_in(index, pieces));
+            output_store.input_caches.lock().unwrap().push_back((reader, input_cache));
+        }
         fs::create_dir_all(&output_store.scratch)?;
         fs::create_dir_all(&output_store.dir)?;
         let paths = fs::read_dir(&output_store.dir)?.map(|entry| entry.map(|entry| entry.path()));
@@ -117,7 +125,8 @@ impl OutputStore {
 
     /// Makes it keep its outputs so that each can be deleted by itself, if they share the disk with a store.
     pub fn beside_store(self, has_store: bool) -> Self {
-        Self { logged_bytes_max: if has_store { NOTARY_LOGGED_BYTES_MAX } else { LOGGED_BYTES_MAX }, ..self }
+        let logged_bytes_max = if has_store { NOTARY_LOGGED_BYTES_MAX } else { LOGGED_BYTES_MAX };
+        Self { logged_bytes_max, saves_inputs: !has_store, ..self }
     }
 
     /// Makes it unload these programs when they are idle, and their attachments' room is needed.
@@ -194,7 +203,10 @@ impl OutputStore {
         jobs.retain(|_, job_outputs| {
             Arc::strong_count(job_outputs) > 1 || !job_outputs.outputs.lock().unwrap().is_empty()
         });
-        self.input_caches.lock().unwrap().retain(|((job, _), _)| jobs.contains_key(job));
+        self.input_caches
+            .lock()
+            .unwrap()
+            .retain(|((job, _), it)| jobs.contains_key(job) || it.is_unclaimed());
         let mut holdings = Vec::new();
         for (&job, job_outputs) in jobs.iter() {
             let outputs = job_outputs.outputs.lock().unwrap();
@@ -226,12 +238,21 @@ impl OutputStore {
         let mut input_caches = self.input_caches.lock().unwrap();
         let kept =
             input_caches.iter().position(|(of, _)| *of == reader).and_then(|at| input_caches.remove(at));
-        let (_, input_cache) = kept.unwrap_or((reader, Arc::default()));
-        if input_caches.len() == INPUT_CACHES_MAX {
+        let input_cache = match kept {
+            Some((_, input_cache)) => input_cache,
+            None if self.saves_inputs => Arc::new(InputCache::saved_in(InputIndex::new(reader), Vec::new())),
+            None => Arc::default(),
+        };
+        if input_caches.len() >= INPUT_CACHES_MAX {
             input_caches.pop_front();
         }
         input_caches.push_back((reader, input_cache.clone()));
         input_cache
+    }
+
+    /// Deletes the inputs that an earlier process left, if no attempt has wanted them. Their job may have ended meanwhile.
+    pub fn drop_unclaimed_inputs(&self) {
+        self.input_caches.lock().unwrap().retain(|(_, input_cache)| !input_cache.is_unclaimed());
     }
 
     /// A piece that was fetched for this task, if it is still kept.
@@ -266,8 +287,21 @@ impl OutputStore {
         evicted.is_some()
     }
 
+    /// Deletes the oldest task's spare copies of its inputs. Returns whether there were any.
+    fn evict_spare_copies(&self) -> bool {
+        let input_caches: Vec<_> =
+            self.input_caches.lock().unwrap().iter().map(|(_, it)| it.clone()).collect();
+        input_caches.iter().any(|input_cache| input_cache.drop_spare_copies())
+    }
+
+    /// Like [`allocate_disk`](Self::allocate_disk), but it evicts nothing, and leaves half of the budget free.
+    fn allocate_spare_disk(&self, bytes: u64) -> Option<Allocation> {
+        let allocation = self.disk.allocate(bytes).filter(|_| self.disk.used() <= self.disk.limit() / 2)?;
+        Some(allocation.with_claim(self.reserve.claim(bytes).ok()?))
+    }
+
     /// Takes bytes from the disk budget, and claims them of the disk until [`Allocation::note_written`]. Idle input caches
-    /// are evicted to make room, then prefetched parts, and then idle programs.
+    /// are evicted to make room, then spare copies of inputs, then prefetched parts, and then idle programs.
     pub fn allocate_disk(&self, bytes: u64) -> io::Result<Allocation> {
         let limit_bytes = self.disk.limit();
         let evict_program = || self.programs.as_ref().is_some_and(|programs| programs.evict_idle());
@@ -278,7 +312,10 @@ impl OutputStore {
                 None => StepError::DiskLimit { wanted_bytes: bytes, limit_bytes }.into(),
             };
             if bytes > limit_bytes
-                || !(self.evict_input_cache() || self.evict_prefetched() || evict_program())
+                || !(self.evict_input_cache()
+                    || self.evict_spare_copies()
+                    || self.evict_prefetched()
+                    || evict_program())
             {
                 return Err(error);
             }
@@ -289,7 +326,7 @@ impl OutputStore {
     /// an endless kernel is stopped at half of a notary's free space, and the rest is left to other jobs.
     fn check_room_to_finish(&self, bytes: u64, unwritten_bytes: u64) -> io::Result<()> {
         while let Err(full) = self.reserve.claim(bytes + unwritten_bytes) {
-            if !self.evict_input_cache() {
+            if !self.evict_input_cache() && !self.evict_spare_copies() {
                 return Err(full);
             }
         }

@@ -8,7 +8,10 @@ use assay_protocol::AttemptKind;
 
 use super::{has_outlasted, is_worth_redoing};
 use crate::{
-    params::{FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, WORKER_FAILURES_MAX},
+    params::{
+        FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
+        WORKER_FAILURES_MAX,
+    },
     policy::{audits, estimate, shuffle},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
@@ -55,6 +58,22 @@ fn lateness_by_silence(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     let redo_s = queue_factor * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
     let redo_s = redo_s.min(shuffle::last_resort_s(state, job, attempt.task.stage).unwrap_or(f64::INFINITY));
     has_outlasted(state, job, attempt.task.stage, since, redo_s).then(|| state.now - since)
+}
+
+/// Until when an attempt's task is kept for its worker, which has hung up and may be rebooting. That is as long as fetching the same
+/// again would take, and never past the moment at which the attempt would have run late.
+pub(crate) fn awaited_until(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
+    let sources = job.pipeline.producers(attempt.task).count() as f64;
+    let fetched = 1.0 - attempt.reading.as_ref()?.lacking().count() as f64 / sources;
+    let bytes = fetched * estimate::input_bytes(state, job, attempt.task.stage) as f64;
+    // While uplinks are full, a byte that is sent again takes its time from the job, however fast it travels.
+    let refetch = Duration::try_from_secs_f64(bytes / estimate::fresh_uplink(state)).ok()?;
+    let typical =
+        Duration::try_from_secs_f64(estimate::typical_attempt_s(state, job, attempt.task.stage)).ok()?;
+    let late_at = unhindered_since(state, job, attempt).unwrap_or(state.now)
+        + typical.mul_f64(1.0 + SPECULATION_MARGIN);
+    let until = late_at.min(state.now + refetch.min(state.now - attempt.started));
+    (attempt.pool == SlotPool::Wide && attempt.is_making() && !attempt.is_reported).then_some(until)
 }
 
 /// Whether the task's next rival would be a notary, although all that is known of its stage is that its fuel may last longer
