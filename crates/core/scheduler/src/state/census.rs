@@ -24,6 +24,9 @@ pub(crate) struct Census {
     pub seen_rates: Quantiles,
     /// A whole number, so that taking a worker out undoes putting it in.
     total_rate: u128,
+    /// The same as far as shares of a job can use it, for all and for those that have a record.
+    usable_rate: u128,
+    measured_rate: u128,
     disks: Quantiles,
     disk_bytes: u128,
 }
@@ -47,6 +50,7 @@ pub(super) struct CensusEntry {
     cores: u32,
     disk_bytes: u64,
     rate: f64,
+    share_rate: f64,
     is_measured: bool,
     is_seen_by_readers: bool,
 }
@@ -62,6 +66,7 @@ impl CensusEntry {
             cores: runner.credible_cores(),
             disk_bytes: runner.disk_bytes,
             rate: runner.uplink.rate(),
+            share_rate: runner.uplink.share_rate(),
             is_measured: runner.uplink.record().is_some(),
             is_seen_by_readers: runner.uplink.is_seen_by_readers(),
         })
@@ -77,6 +82,19 @@ impl Census {
     /// What their uplinks carry together, in bytes a second.
     pub fn total_rate(&self) -> f64 {
         self.total_rate as f64
+    }
+
+    /// What their shares of a job can use of that.
+    pub fn usable_rate(&self) -> f64 {
+        self.usable_rate as f64
+    }
+
+    /// The same, if the lines that have not been measured are like those that have.
+    pub fn measured_rate(&self) -> f64 {
+        match self.serving() - self.unmeasured as usize {
+            0 => self.usable_rate(),
+            measured => self.measured_rate as f64 * self.serving() as f64 / measured as f64,
+        }
     }
 
     pub fn disks(&self) -> FleetDisks {
@@ -113,6 +131,9 @@ impl Census {
         self.serving_cores = self.serving_cores.strict_add_signed(i64::from(sign) * i64::from(worker.cores));
         add(&mut self.unmeasured, !worker.is_measured);
         sum(&mut self.total_rate, worker.rate.max(TYPICAL_UPLINK_MIN) as u64);
+        let share_rate = worker.share_rate.max(TYPICAL_UPLINK_MIN) as u64;
+        sum(&mut self.usable_rate, share_rate);
+        sum(&mut self.measured_rate, if worker.is_measured { share_rate } else { 0 });
         sum(&mut self.disk_bytes, worker.disk_bytes);
         self.disks.count(worker.disk_bytes as f64, sign);
         if worker.is_measured && !worker.is_on_probation {

@@ -235,20 +235,13 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
     // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
     let credible =
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
-    let usable = |worker: &RunnerState| worker.uplink.share_rate().max(TYPICAL_UPLINK_MIN);
     FleetUplinks {
         typical_rate,
         fresh_rate,
         fast_rate: quantile(2.0 / 3.0).max(typical_rate),
         total_rate,
-        usable_rate: working().map(usable).sum(),
-        measured_rate: match (
-            working().count(),
-            working().filter(|it| it.uplink.record.is_some()).map(usable).sum::<f64>(),
-        ) {
-            (all, _) if all == unmeasured => working().map(usable).sum(),
-            (all, sum) => sum * all as f64 / (all - unmeasured) as f64,
-        },
+        usable_rate: census.usable_rate(),
+        measured_rate: census.measured_rate(),
         notary_rate: state
             .fleet
             .notaries()
