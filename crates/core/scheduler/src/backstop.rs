@@ -30,7 +30,7 @@ use rand::{
 
 use crate::{
     params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, NOTE_PERIOD_MIN, RESCUES_ONE_IN},
-    policy::{audits, needs, passes, retry},
+    policy::{audits, needs, outsized, passes, retry},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
 };
@@ -107,7 +107,7 @@ fn has_inputs(job: &Job, id: TaskId) -> bool {
         return job
             .pipeline
             .producers(id)
-            .all(|from| job.task(from).is_readable() && audits::may_be_announced(job, from));
+            .all(|from| job.task(from).is_readable() && outsized::may_be_announced(job, from));
     };
     let counts = job.counts(mappers);
     let awaits_verdicts = job.task(id).seal == SealState::Broken && counts.disputed > 0;
@@ -121,7 +121,7 @@ pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureK
         failure,
         FailureKind::DiskFull | FailureKind::OutputTooLarge | FailureKind::OutOfMemory | FailureKind::Machine
     );
-    if is_its_own && !audits::is_outsized(job, id) {
+    if is_its_own && !outsized::is_outsized(job, id) {
         let now = state.now;
         state.stage_mut(job.id, id.stage).waits.set(id.index, None, now);
         observe(state, job, id);

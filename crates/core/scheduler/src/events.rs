@@ -1,6 +1,7 @@
 //! Recording what has happened. Nothing is started here: events change facts, and mark the tasks that they touch as dirty.
 
 mod inventory;
+mod laps;
 mod outcomes;
 mod reports;
 

@@ -15,15 +15,15 @@
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
 
 mod busy;
-mod workload;
+mod needs;
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use self::workload::ResourceItem;
-pub(crate) use self::workload::ResourceNeeds;
-pub use self::{busy::Busy, workload::Resource};
+use self::needs::ResourceItem;
+pub(crate) use self::needs::ResourceNeeds;
+pub use self::{busy::Busy, needs::Resource};
 
 /// How often a job is measured.
 const PERIOD: Duration = Duration::from_millis(250);

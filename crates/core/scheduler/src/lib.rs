@@ -24,7 +24,7 @@
 //! `backstop` guards against all of these being fooled. It gives every wait a deadline that no worker can move, and is
 //! all that has to be right for a job to end.
 //!
-//! `activity`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
+//! `activity`, `workload`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
 
 #![warn(missing_docs)]
 
@@ -39,6 +39,7 @@ mod state;
 mod step;
 mod stopwatch;
 mod throughput;
+mod workload;
 
 use std::time::Duration;
 

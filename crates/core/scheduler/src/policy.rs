@@ -1,4 +1,15 @@
 //! Every decision that the scheduler makes. These functions read the state and the ledger, and change neither.
+//!
+//! There are three decisions, and no circle between the files:
+//!
+//! | Decision | Made in | With the help of |
+//! |---|---|---|
+//! | Which jobs get work | [`admit`] | [`turns`], [`passes`], [`eviction`] |
+//! | Which runner gets a task | [`placement`] | [`shares`], [`shuffle`], [`reach`], [`inflow`], [`tiny`], [`prefetch`], [`sources`] |
+//! | What is done again | [`redo`] | [`retry`] |
+//!
+//! All three rest on what a task [`needs`], on its [`estimate`]s, and on how far a worker is believed ([`claims`], [`sybils`],
+//! [`outsized`]). What proves an output is in [`audits`] and [`seals`].
 
 pub(crate) mod admit;
 pub(crate) mod audits;
@@ -7,6 +18,7 @@ pub(crate) mod estimate;
 pub(crate) mod eviction;
 pub(crate) mod inflow;
 pub(crate) mod needs;
+pub(crate) mod outsized;
 pub(crate) mod passes;
 pub(crate) mod placement;
 pub(crate) mod prefetch;

@@ -5,6 +5,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, Outcome};
 use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
+use super::laps;
 use crate::{
     Outage, ProposalId, backstop,
     params::{SAMPLES_TRUSTED, STALE_ANSWERS_FORGIVEN},
@@ -15,7 +16,6 @@ use crate::{
         eviction::{self, FullDisk},
         probation,
     },
-    stopwatch,
 };
 
 pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, outcome: Option<Outcome>) {
@@ -52,7 +52,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).refusals_by_notaries = 0;
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
-            stopwatch::note_outcome(state, id);
+            laps::note_outcome(state, id);
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
             state.fleet.update(runner, |runner| runner.uplink.add_unsent(made));

@@ -8,14 +8,14 @@ use assay_dataflow::{Edge, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{inflow, seals};
+use super::seals;
 use crate::{
     params::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
         FEW_SOURCES_MIN, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED,
         SAMPLES_TRUSTED, UNBELIEVED_ONE_IN,
     },
-    state::{AttemptCost, RunnerState, State},
+    state::{AttemptCost, RunnerState, SlotPool, State},
     throughput::{JobTraffic, StageTraffic},
 };
 
@@ -102,7 +102,7 @@ pub(crate) fn fuel_s(job: &Job) -> u64 {
     budgets.map(|(tasks, it)| u64::from(tasks) * u64::from(it.kernel_seconds)).fold(0, u64::saturating_add)
 }
 
-/// What an attempt would take of its runner.
+/// What an attempt would take of its runner's disk and uplink.
 pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.
     let [read, written] = [input_bytes, kept_bytes].map(|bytes| {
@@ -116,11 +116,7 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
         AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
         AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },
         AttemptKind::Copy => AttemptCost { uplink: written, disk: written, inflow: 0 },
-        _ => AttemptCost {
-            inflow: inflow::of_read(state, job, task, kind, Duration::ZERO),
-            disk: if kind.runs_kernel() { disk } else { written },
-            uplink: 0,
-        },
+        _ => AttemptCost { inflow: 0, disk: if kind.runs_kernel() { disk } else { written }, uplink: 0 },
     }
 }
 
@@ -194,7 +190,7 @@ pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
 /// The seconds that the notaries' links need for the outputs that await a seal, if those links are what is scarce. Most of
 /// these outputs wait for their turn, and so are in no reader's report.
 fn sealing_left_s(state: &State, job: &Job) -> f64 {
-    if !inflow::is_link_scarce(state) {
+    if !state.throughput.fleet().is_notary_link_scarce() {
         return 0.0;
     }
     let sealed = (0..job.stages.len() as u8).filter(|&stage| seals::is_read(job, stage));
@@ -224,4 +220,10 @@ pub(crate) fn are_readers_the_cause(state: &State, job: &Job, id: TaskId) -> boo
             < state.stage(job.id, id.stage).pass.reducers.among(job.pipeline.stage(reducers).tasks).len()
                 as u32
         && demand.pieces_lacking > few * u64::from(output.readers)
+}
+
+/// How many of a stage's tasks the busiest worker has, if they are dealt evenly.
+pub(crate) fn rounds(state: &State, job: &Job, stage: u8) -> f64 {
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1);
+    (job.expected_tasks(stage) as usize).div_ceil(workers) as f64
 }

@@ -10,19 +10,25 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::seals;
+use super::{estimate, seals};
 use crate::{
     params::{FRESH_ATTEMPT_MIN, INFLOW_OVER_LINK},
-    state::{RunnerState, State, is_ordered_read},
+    state::{AttemptCost, RunnerState, State, is_ordered_read},
 };
+
+/// All that a new attempt would take of its runner.
+pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
+    let inflow = of_read(state, job, task, kind, Duration::ZERO);
+    AttemptCost { inflow, ..estimate::cost(state, job, task, kind) }
+}
 
 /// The bytes a second that a notary's attempt of this age counts for. A read that has lasted long cannot have been fast,
 /// so holders who stall soon stand in nobody's way.
 pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind, age: Duration) -> u64 {
-    if !is_ordered_read(kind) || !is_link_scarce(state) {
+    if !is_ordered_read(kind) || !state.throughput.fleet().is_notary_link_scarce() {
         return 0;
     }
-    let bytes = seals::bytes_read(state, job, task, kind) as f64;
+    let bytes = bytes_read(state, job, task, kind) as f64;
     let least_s = bytes / state.throughput.fleet().fast_rate;
     (bytes / least_s.max(age.max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64
 }
@@ -32,8 +38,11 @@ pub(crate) fn has_room(notary: &RunnerState) -> bool {
     notary.link_limit.is_none_or(|limit| notary.offered_inflow() < limit.saturating_mul(INFLOW_OVER_LINK))
 }
 
-/// Whether the uplinks could swamp the notaries' links at all. If not, reads share their holders' lines, and their sum would mislead.
-pub(crate) fn is_link_scarce(state: &State) -> bool {
-    let fleet = state.throughput.fleet();
-    fleet.total_rate > INFLOW_OVER_LINK as f64 * fleet.notary_rate
+/// About how many bytes an attempt reads that does not run the kernel.
+pub(crate) fn bytes_read(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> u64 {
+    let first = seals::first_read(job, id, kind);
+    match seals::outputs_read(job, id, kind).len() as u64 {
+        1 => estimate::credible_bytes(state, job, first),
+        members => estimate::output_bytes(state, job, first.stage).saturating_mul(members),
+    }
 }

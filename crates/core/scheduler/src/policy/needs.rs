@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{audits, passes, seals, shuffle};
+use super::{outsized, passes, seals, shuffle};
 use crate::{
     params::WORKER_FAILURES_MAX,
     state::{AttemptState, RunsOn, SlotPool, State},
@@ -109,7 +109,7 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
         || seals::awaits_diagnosis(state, job, id, kind)
         || seals::awaits_copy_of_input(state, job, id, kind)
         || awaits_repairs(job, id, kind)
-        || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && audits::must_come_first(job, id);
+        || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && outsized::must_come_first(job, id);
     if must_wait { Readiness::Later } else { Readiness::Now }
 }
 

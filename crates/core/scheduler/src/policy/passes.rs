@@ -11,7 +11,7 @@ use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
 use assay_protocol::{AttemptKind, PieceRange};
 
-use super::{estimate, shares};
+use super::estimate;
 use crate::{
     params::{
         AMPLE_ROOM_FACTOR, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX, PLANNED_AMONG_MIN,
@@ -190,7 +190,7 @@ fn width_min(state: &State, job: &Job, mappers: u8) -> f64 {
 
 /// The seconds for which the workers run one pass's mappers.
 fn mapping_s(state: &State, job: &Job, mappers: u8) -> f64 {
-    shares::rounds(state, job, mappers) * estimate::compute_s(state, job, mappers)
+    estimate::rounds(state, job, mappers) * estimate::compute_s(state, job, mappers)
 }
 
 /// The seconds that one more pass adds: the input crosses the notaries' link, the mappers run, and the last reducer is waited for.

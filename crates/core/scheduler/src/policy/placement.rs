@@ -78,7 +78,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         pool,
         is_routine,
         ignores_slots: is_crowded_out(state, job, pool, share),
-        cost: estimate::cost(state, job, task, kind),
+        cost: inflow::cost(state, job, task, kind),
         kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
         shares,
     };

@@ -7,7 +7,6 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, SealState};
 use assay_protocol::AttemptKind;
 
-use super::estimate;
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX},
     state::State,
@@ -49,15 +48,6 @@ pub(crate) fn outputs_read(
 /// The first of those, which stands for all: members are run where their input is, so they mostly have one holder.
 pub(crate) fn first_read(job: &Job, id: TaskId, kind: AttemptKind) -> TaskId {
     outputs_read(job, id, kind).next().expect("every task has a member")
-}
-
-/// About how many bytes those outputs have.
-pub(crate) fn bytes_read(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> u64 {
-    let first = first_read(job, id, kind);
-    match outputs_read(job, id, kind).len() as u64 {
-        1 => estimate::credible_bytes(state, job, first),
-        members => estimate::output_bytes(state, job, first.stage).saturating_mul(members),
-    }
 }
 
 /// The task whose attempts may read this output without running a kernel, and then the output's own task.

@@ -24,14 +24,8 @@ use crate::{
 pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
     let send_s = estimate::output_bytes(state, job, stage) as f64 / state.throughput.fleet().typical_rate;
     (job.feeds_a_shuffle(stage) || job.pipeline.shuffled_from(stage).is_some())
-        && send_s * rounds(state, job, stage) > state.rate_window().as_secs_f64()
+        && send_s * estimate::rounds(state, job, stage) > state.rate_window().as_secs_f64()
         && send_s > estimate::compute_s(state, job, stage)
-}
-
-/// How many of a stage's tasks the busiest worker has, if they are dealt evenly.
-pub(crate) fn rounds(state: &State, job: &Job, stage: u8) -> f64 {
-    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1);
-    (job.expected_tasks(stage) as usize).div_ceil(workers) as f64
 }
 
 /// Whether a worker may have one more of the stage's first tries.

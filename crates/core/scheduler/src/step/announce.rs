@@ -12,7 +12,7 @@ use assay_protocol::{AttemptKind, Source, ToRunner};
 
 use crate::{
     params::UPDATE_GAP_PER_READER,
-    policy::{audits, seals, sources},
+    policy::{outsized, seals, sources},
     state::State,
 };
 
@@ -31,7 +31,7 @@ pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: Attemp
     if let Some(shared) = &state.stage(job.id, producers).sources {
         return shared.clone();
     }
-    let cleared = job.pipeline.producers(id).filter(|&producer| audits::may_be_announced(job, producer));
+    let cleared = job.pipeline.producers(id).filter(|&producer| outsized::may_be_announced(job, producer));
     let sources: Arc<Vec<_>> =
         Arc::new(cleared.filter_map(|producer| sources::output(state, job, producer)).collect());
     if job.feeds_a_shuffle(producers) {
@@ -57,11 +57,11 @@ fn changed_in_stage(state: &mut State, job: &Job, stage: u8) {
         std::mem::take(&mut soft.changed).into_iter().map(|at| TaskId::new(stage, at)).collect();
     if reducers.is_some() {
         let cleared: Vec<_> =
-            changed.iter().copied().filter(|&id| audits::may_be_announced(job, id)).collect();
+            changed.iter().copied().filter(|&id| outsized::may_be_announced(job, id)).collect();
         update(state, job, &cleared, runners_of_consumers(state, job, changed[0]));
     }
     for id in changed {
-        let is_for_consumers = reducers.is_none() && !audits::is_held_back(job, id);
+        let is_for_consumers = reducers.is_none() && !outsized::is_held_back(job, id);
         let mut to = if is_for_consumers { runners_of_consumers(state, job, id) } else { BTreeSet::new() };
         let attempts = seals::reading_tasks(job, id).flat_map(|task| state.attempts_at(job.id, task));
         to.extend(attempts.filter(|it| !it.kind.runs_kernel()).map(|it| it.runner));

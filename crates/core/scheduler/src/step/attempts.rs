@@ -12,7 +12,7 @@ use crate::{
     Effect, ProposalId,
     params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        claims, estimate,
+        claims, estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
         seals, shares, sources,
@@ -167,7 +167,7 @@ pub(crate) fn begin(
         ahead_s: if kind == AttemptKind::Audit { estimate::queued_compute_s(state, job, on) } else { 0.0 },
         fetched: None,
         capability_expires: state.date() + FetchCapability::LIFETIME_SECONDS,
-        cost: estimate::cost(state, job, task, kind),
+        cost: inflow::cost(state, job, task, kind),
         reading: claims::reading(state, job, task, kind, on),
         reads_from_workers: true,
         has_waited_for_repair: false,

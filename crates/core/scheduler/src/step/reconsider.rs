@@ -14,7 +14,9 @@ use crate::{
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
         audits::{self, AuditStep},
+        inflow,
         needs::{self, Readiness, TaskNeeds},
+        outsized,
         redo::idle_lines,
         seals, shuffle, tiny,
     },
@@ -86,7 +88,7 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
     let output = seals::first_read(job, id, kind);
     let first = state.holders(job, output).next().map(|holder| (holder.id(), holder.uplink.rate()));
     let Some((holder, rate)) = first else { return };
-    let transfer_s = seals::bytes_read(state, job, id, kind) as f64 / rate.max(TYPICAL_UPLINK_MIN);
+    let transfer_s = inflow::bytes_read(state, job, id, kind) as f64 / rate.max(TYPICAL_UPLINK_MIN);
     let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
     let is_batched = tiny::is_read_in_a_batch(state, job, id);
     let order = &mut state.stage_mut(job.id, id.stage).read_order;
@@ -100,8 +102,10 @@ fn refresh_availability(state: &mut State, job: &Job, id: TaskId) {
     let root = task.root().filter(|_| task.is_readable());
     let is_usable = root.is_some() && task.seal != SealState::Broken;
     let is_held = is_usable && state.holders(job, id).next().is_some();
-    let (available, root) =
-        (is_held && audits::may_be_announced(job, id), root.filter(|_| audits::may_be_announced(job, id)));
+    let (available, root) = (
+        is_held && outsized::may_be_announced(job, id),
+        root.filter(|_| outsized::may_be_announced(job, id)),
+    );
     let (now, stage) = (state.now, state.stage_mut(job.id, id.stage));
     let soft = &mut stage.tasks[id.index as usize];
     if std::mem::replace(&mut soft.is_held, is_held) && !is_held {

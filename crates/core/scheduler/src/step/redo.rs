@@ -11,7 +11,7 @@ use super::{attempts, probation};
 use crate::{
     backstop,
     policy::{
-        audits, estimate, needs,
+        estimate, needs, outsized,
         placement::{self, Placement, Share},
         reach,
         redo::{attempts as lateness, idle_lines, outputs},
@@ -95,7 +95,7 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
             .stage(job.id, stage)
             .demand
             .of(index)
-            .is_yet_to_be_asked_for(audits::may_be_announced(job, id))
+            .is_yet_to_be_asked_for(outsized::may_be_announced(job, id))
         {
             state.task_mut(job.id, id).unasked_at = state.now;
         }
@@ -143,7 +143,8 @@ fn copy_with_sealer(state: &mut State, job: &Job, sealer: TaskId, slow: TaskId) 
 
 /// Marks an output to be made again elsewhere, and puts its holders on probation.
 fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
-    let share = state.stage(job.id, id.stage).demand.of(id.index).believed(audits::may_be_announced(job, id));
+    let share =
+        state.stage(job.id, id.stage).demand.of(id.index).believed(outsized::may_be_announced(job, id));
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
     let unsent = estimate::unsent_share(state, job, id);
     for holder in state.holders(job, id).map(RunnerState::id).collect::<Vec<_>>() {

@@ -20,7 +20,7 @@ use crate::{
         MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
         TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
-    policy::{audits, estimate, inflow},
+    policy::{estimate, outsized},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -90,7 +90,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         soft.demand.active().collect()
     };
     // What notaries read over a scarce link says nothing of its holders' lines.
-    let is_held_back = !job.feeds_a_shuffle(stage) && inflow::is_link_scarce(state);
+    let is_held_back = !job.feeds_a_shuffle(stage) && state.throughput.fleet().is_notary_link_scarce();
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
         if state.task(job.id, id).holders.is_empty() {
@@ -100,7 +100,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
         let (believed, credible_bytes) = (
-            demand.believed(audits::may_be_announced(job, id)),
+            demand.believed(outsized::may_be_announced(job, id)),
             estimate::credible_bytes(state, job, id) as f64,
         );
         if is_settled && holders.clone().any(RunnerState::is_notary) {

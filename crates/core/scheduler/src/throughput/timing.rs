@@ -12,7 +12,6 @@ use assay_protocol::{ToRunner, UPLINK_TIMING_BYTES_MAX};
 use crate::{
     ProposalId,
     params::{TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
-    policy::inflow,
     state::{RunnerState, SlotPool, State},
 };
 
@@ -73,7 +72,7 @@ fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
     let jobs = state
         .active_jobs(ledger)
         .into_iter()
-        .filter(|job| is_mapping(job) || !inflow::is_link_scarce(state))
+        .filter(|job| is_mapping(job) || !state.throughput.fleet().is_notary_link_scarce())
         .map(|job| (&job.pipeline, job.input.bytes));
     let least_bytes = UPLINK_TIMING_BYTES_MAX * state.fleet.iter().len() as u64;
     uploads.chain(jobs).any(|(pipeline, bytes)| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_ledger::UnixTime;
 
 use crate::{
-    params::{MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UPLINK_ASSUMED},
+    params::{INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UPLINK_ASSUMED},
     state::RateMeter,
 };
 
@@ -132,6 +132,13 @@ pub(crate) struct FleetUplinks {
     pub typical_load_s: f64,
     /// How many workers have an idle uplink, and are not making a copy that will fill it.
     pub idle: u32,
+}
+
+impl FleetUplinks {
+    /// Whether the uplinks could swamp the notaries' links at all. If not, reads share their holders' lines, and their sum would mislead.
+    pub fn is_notary_link_scarce(self) -> bool {
+        self.total_rate > INFLOW_OVER_LINK as f64 * self.notary_rate
+    }
 }
 
 impl Default for FleetUplinks {

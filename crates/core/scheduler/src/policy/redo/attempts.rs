@@ -12,7 +12,7 @@ use crate::{
         FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
         WORKER_FAILURES_MAX,
     },
-    policy::{audits, estimate, shuffle},
+    policy::{estimate, outsized, shuffle},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -20,7 +20,7 @@ use crate::{
 pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
     let is_awaited = !attempt.kind.is_background(&job.pipeline, attempt.task)
         || attempt.kind == AttemptKind::Copy
-        || audits::is_outsized(job, attempt.task);
+        || outsized::is_outsized(job, attempt.task);
     if attempt.is_late || attempt.is_reported || !is_awaited {
         return None;
     }

@@ -31,7 +31,7 @@ pub(crate) fn are_twins_free(state: &State, job: &Job, stage: u8) -> bool {
         return false;
     }
     // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.
-    let busy_s = shares::rounds(state, job, stage)
+    let busy_s = estimate::rounds(state, job, stage)
         * estimate::compute_s(state, job, stage).max(FRESH_ATTEMPT_MIN.as_secs_f64());
     let is_input_scarce = estimate::typical_attempt_s(state, job, stage) > 2.0 * busy_s;
     estimate::are_uplinks_to_spare(state, job, stage)

@@ -8,14 +8,14 @@ use assay_ledger::Job;
 use super::{has_outlasted, is_worth_redoing, waste_factor};
 use crate::{
     params::{CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR},
-    policy::{audits, estimate, needs, seals, shuffle},
+    policy::{estimate, needs, outsized, seals, shuffle},
     state::{RateSample, RunnerState, State},
 };
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.
 pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let stage = state.stage(job.id, id.stage);
-    let wanted = stage.demand.of(id.index).believed(audits::may_be_announced(job, id));
+    let wanted = stage.demand.of(id.index).believed(outsized::may_be_announced(job, id));
     let redone = seals::redone_for_a_copy(state, job, id);
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
     if wanted == 0.0

@@ -8,7 +8,10 @@ use rand::{SeedableRng, rngs::StdRng};
 use super::*;
 use crate::{
     ProposalId,
-    policy::audits::{self, AuditStep},
+    policy::{
+        audits::{self, AuditStep},
+        outsized,
+    },
 };
 
 const DRAWS: usize = 4000;
@@ -113,16 +116,16 @@ fn no_notary_reads_an_outsized_output_until_two_auditors_have_agreed() {
     fixture.commit(0, usual, 64 * PART_BYTES);
     fixture.commit(0, outsized, 65 * PART_BYTES);
     assert_eq!([usual, outsized].map(|task| audit_percent(&fixture, task, false)), [0, 200]);
-    assert!(!audits::must_come_first(&fixture.job, usual));
+    assert!(!outsized::must_come_first(&fixture.job, usual));
 
     fixture.log_draw(outsized, &[1, 2]);
     for auditor in [1, 2] {
-        assert!(audits::must_come_first(&fixture.job, outsized));
+        assert!(outsized::must_come_first(&fixture.job, outsized));
         assert_eq!(audit_percent(&fixture, outsized, false), 0, "enough have been drawn");
         let answer = fixture.answer(auditor, outsized, 65 * PART_BYTES);
         fixture.apply(Command::Answer { answer, kind: AttemptKind::Audit });
     }
-    assert!(!audits::must_come_first(&fixture.job, outsized));
+    assert!(!outsized::must_come_first(&fixture.job, outsized));
 }
 
 /// Worker 0 has produced the first reducer, and [`AUDITOR`] is among those drawn for it.

@@ -1,9 +1,10 @@
-//! What a job needs of each resource, and how much of that it has had.
+//! Measuring a running job, for its [forecast](crate::forecast).
 
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
 use crate::{
+    forecast::{Resource, ResourceNeeds},
     params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
     policy::seals,
     state::State,
@@ -15,63 +16,6 @@ const TASKS_SAMPLED: u32 = 64;
 const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
 /// No line is taken to be slower than a typical one by more than this. The outputs of one that is get made again elsewhere.
 const LINE_SLOWER_BY_MAX: f64 = 2.0;
-
-/// Something that a job may have to wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Resource {
-    /// In bytes: every output that is read by a later stage or by a notary.
-    WorkerUplinks,
-    /// In bytes: the input, on its way to workers.
-    NotariesOutbound,
-    /// In bytes: the outputs that are sealed or stored. This is what a large job waits for.
-    NotariesInbound,
-    /// In seconds of one core.
-    WorkerCores,
-    /// Likewise. What a job has yet to need of them is not estimated.
-    NotaryCores,
-}
-
-impl Resource {
-    /// Every resource.
-    pub const ALL: [Self; 5] = [
-        Self::WorkerUplinks,
-        Self::NotariesOutbound,
-        Self::NotariesInbound,
-        Self::WorkerCores,
-        Self::NotaryCores,
-    ];
-}
-
-/// One stage's need of one resource for one purpose, such as fetching its inputs.
-#[derive(Clone)]
-pub(super) struct ResourceItem {
-    /// In the resource's unit.
-    pub size: f64,
-    /// From 0 to 1.
-    pub share_done: f64,
-    /// The share that cannot begin until the slowest line is done.
-    pub share_held_up: f64,
-}
-
-/// One measurement of a job. Every measurement of the same job has the same items, in the same order.
-#[derive(Clone, Default)]
-pub(crate) struct ResourceNeeds {
-    items: [Vec<ResourceItem>; Resource::ALL.len()],
-    /// What the scheduler believes that each resource can do in a second, or 0 if it has no idea.
-    capacities: [f64; Resource::ALL.len()],
-    /// How long the worker that is furthest behind needs to send what it holds.
-    pub(super) slowest_line_s: f64,
-    /// How long the last output of each unproven stage takes to leave a typical line, one after another.
-    pub(super) tail_s: f64,
-    /// How long it would take to do one of the last tasks again, and all that follows from it.
-    pub(super) repair_s: f64,
-    /// How many workers have left the fleet so far.
-    pub(super) departures: u64,
-    /// If it runs in passes: about how many have begun, and how many have not.
-    pub(super) passes: Option<[f64; 2]>,
-    pub(super) bytes_moved: f64,
-    pub(super) notary_cpu_s: f64,
-}
 
 impl ResourceNeeds {
     /// Measures a running job.
@@ -94,22 +38,6 @@ impl ResourceNeeds {
             read = bytes.forwarded;
         }
         workload
-    }
-
-    pub(super) fn with_capacities(capacities: [f64; Resource::ALL.len()]) -> Self {
-        Self { capacities, ..Self::default() }
-    }
-
-    pub(super) fn items(&self, resource: Resource) -> &[ResourceItem] {
-        &self.items[resource as usize]
-    }
-
-    pub(super) fn capacity(&self, resource: Resource) -> f64 {
-        self.capacities[resource as usize]
-    }
-
-    pub(super) fn add(&mut self, resource: Resource, size: f64, share_done: f64, share_held_up: f64) {
-        self.items[resource as usize].push(ResourceItem { size, share_done, share_held_up });
     }
 
     fn add_transfers(
