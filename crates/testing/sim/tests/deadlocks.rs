@@ -79,6 +79,12 @@ fn a_job_waits_for_anothers_room_only_while_some_worker_can_run_that() {
     assert!(grid.ledger().kept_inputs().any(|kept| kept.job == waiting));
 }
 
+/// A liar's reducer must be run by the notary, and does not fit beside what a job that waits for room has stored.
+#[test]
+fn no_job_waits_for_one_whose_task_has_outgrown_the_notaries_scratch() {
+    assert_eq!(Trial::of_seed(2690).run().failed, 1);
+}
+
 #[test]
 fn every_acknowledged_job_ends_on_small_and_unequal_disks() {
     let outcomes: Vec<_> = (0..100).map(|seed| Trial::of_seed(seed).run()).collect();

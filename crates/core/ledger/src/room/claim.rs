@@ -114,6 +114,12 @@ impl Ledger {
         Some(if would_have_fitted { RoomWait::ShrunkenStores } else { RoomWait::OtherJobs })
     }
 
+    /// Whether a disk was lost or filled after the job was acknowledged.
+    pub fn have_stores_shrunk(&self, job: &Job) -> bool {
+        let room = |capacity: Option<Capacity>| capacity.map(|it| it.spare(Footprint::default()));
+        room(self.stores.capacity()) < room(job.claim.promised_on)
+    }
+
     /// Lets a notary store this much of a task's output, or has the job wait.
     pub(crate) fn grow(
         &mut self,

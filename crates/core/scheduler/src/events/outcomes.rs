@@ -50,6 +50,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             state.job_mut(job).refusals_by_notaries = 0;
+            state.job_mut(job).has_outgrown_scratch = false;
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             laps::note_outcome(state, id);

@@ -47,7 +47,8 @@ pub(crate) fn awaited_in_vain(state: &State, ledger: &Ledger) -> Option<Vec<JobI
     }
     // A worker that is paused or between coordinators counts. A job that is not active waits behind those that wait for it.
     let can_run = |job: &Job| {
-        state.jobs.contains_key(&job.id)
+        // A task that is too large for the scratch space may be waiting for the very room that the waiting jobs have.
+        state.jobs.get(&job.id).is_some_and(|it| !it.has_outgrown_scratch || ledger.have_stores_shrunk(job))
             && state.fleet.iter().any(|runner| !runner.is_notary() && runner.can_run(&job.pipeline))
     };
     let awaited = ledger.running_jobs().filter(|job| !job.is_open() && !awaits_others(job));

@@ -39,6 +39,8 @@ pub(crate) struct JobState {
     pub tasks_left_to_notaries: u64,
     /// How often a notary has had no room for it and none to come, since it last finished an attempt.
     pub refusals_by_notaries: usize,
+    /// One of its tasks has since fitted on no notary, and is larger than the scratch space that is kept for tasks.
+    pub has_outgrown_scratch: bool,
     /// It has lost its bytes in a notary's scratch space at some time.
     pub was_evicted_by_notary: bool,
     /// If a notary has had no room for it, and none has finished anything since, what open uploads held of that disk.
@@ -252,6 +254,7 @@ impl JobState {
             admission: Admission::Admitted,
             tasks_left_to_notaries: 0,
             refusals_by_notaries: 0,
+            has_outgrown_scratch: false,
             was_evicted_by_notary: false,
             uploads_in_the_way_bytes: None,
             has_lacked_notary_room: false,

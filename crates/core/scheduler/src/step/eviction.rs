@@ -2,7 +2,7 @@
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::{Job, Ledger};
+use assay_ledger::{Job, Ledger, scratch_bytes};
 use assay_protocol::{AttemptId, FailureKind, ToRunner};
 
 use crate::{
@@ -61,7 +61,7 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
             soft.runs_on = RunsOn::Workers;
             soft.failures = 0;
             hand_back_to_workers(state, job, runner);
-            count_refusal(state, job.id, runner);
+            count_refusal(state, job.id, runner, cost.disk);
         }
         (FullDisk::Outgrown, _) if is_making => {
             state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
@@ -91,13 +91,15 @@ fn hand_back_to_workers(state: &mut State, job: &Job, notary: NodeId) {
 }
 
 /// A job that has outgrown every notary waits for the operator, and must not keep the disks from those that fit.
-fn count_refusal(state: &mut State, job: JobId, notary: NodeId) {
+fn count_refusal(state: &mut State, job: JobId, notary: NodeId, bytes: u64) {
     let notaries = state.fleet.ranked(job, SlotPool::Notary).len();
     let refusals = &mut state.job_mut(job).refusals_by_notaries;
     *refusals += 1;
     if *refusals > notaries {
         *refusals = 0;
         state.send_to_back(job);
+        let fits_none = state.fleet.notaries().all(|it| bytes > scratch_bytes(it.disk_bytes));
+        state.job_mut(job).has_outgrown_scratch |= fits_none;
         // An attempt that was ended as it finished may have left an output there that the leader does not know of.
         state.send(vec![notary], ToRunner::TakeInventory);
     }
