@@ -25,7 +25,8 @@ const INDEXES_BYTES_MAX: u64 = 512 << 20;
 const INPUTS_BYTES_MAX: u64 = 8 << 30;
 /// Inputs up to this size stay in memory. Each is weighed as 32 times this, so together they take at most 256 MB.
 pub(crate) const SMALL_INPUT_BYTES_MAX: usize = 256 << 10;
-/// Each reducer's column touches every table: 4,000 x 4,000 pieces are 640 MB, and an early job's 10,000 x 4,000 are 1.6 GB.
+/// Each reducer's column touches every table, and 8,000 x 8,000 pieces are 2.6 GB. A notary is asked for one partition of those:
+/// 128 MiB at most if there are notaries enough, and 850 MB if there are three.
 const TABLES_BYTES_MAX: u64 = 1536 << 20;
 /// What 2,000 tables imply for 400,000 graph tasks takes 7 MB.
 const TALLIES_BYTES_MAX: u64 = 128 << 20;

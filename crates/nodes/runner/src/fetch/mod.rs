@@ -27,7 +27,7 @@ mod sources;
 use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};
-use assay_dataflow::{ReadSet, TaskId};
+use assay_dataflow::{Pipeline, TaskId};
 use assay_protocol::{Missing, Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -41,7 +41,7 @@ use crate::{
     FetchedOutput, TaskInputs,
     error::StepError,
     output_store::InputCache,
-    transfer::{PeerClient, PieceLocation, UploadKind, WantedPiece},
+    transfer::{Partition, PeerClient, PieceLocation, UploadKind, WantedPiece},
 };
 
 /// How many input parts are read at once from a store that is at hand.
@@ -56,9 +56,12 @@ pub struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     /// Fetches all that a task reads: uploaded parts in the first stage, and producers' pieces after that.
-    pub async fn inputs(self, reads: ReadSet, sources: &mut Sources) -> io::Result<TaskInputs> {
+    pub async fn inputs(self, pipeline: &Pipeline, sources: &mut Sources) -> io::Result<TaskInputs> {
         let pieces = match self.client.capability.body.fetched_stage() {
-            Some(stage) => self.produced(stage, reads.piece, sources).await?,
+            Some(stage) => {
+                let piece = pipeline.reads(self.client.capability.body.task).piece;
+                self.produced(stage, piece, Partition::count_for(pipeline, stage), sources).await?
+            }
             None => {
                 let part = |source: &Option<SourceRef>| {
                     let source = source.as_ref()?;
@@ -83,16 +86,22 @@ impl Fetcher<'_> {
     }
 
     /// Fetches the piece with this index from every source.
-    async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
+    async fn produced(
+        self,
+        stage: u8,
+        piece: u32,
+        partitions: usize,
+        sources: &mut Sources,
+    ) -> io::Result<Vec<Piece>> {
         let mut driver = FetchDriver::new(self, 0, Reporting::BySlot);
-        let mut names = PieceNames::new(self.client, stage, piece);
+        let mut names = PieceNames::new(self.client, stage, piece, partitions);
         let mut changed: Vec<_> = (0..sources.known().len()).collect();
         loop {
             changed.extend(sources.catch_up());
             let Some(new_slots) = sources.known().len().checked_sub(driver.slots()) else {
                 // The job was begun afresh at its close, with fewer mappers.
                 drop((driver, names));
-                return Box::pin(self.produced(stage, piece, sources)).await;
+                return Box::pin(self.produced(stage, piece, partitions, sources)).await;
             };
             driver.grow(new_slots);
             names.grow(new_slots);

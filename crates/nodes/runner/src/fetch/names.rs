@@ -20,15 +20,23 @@ use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     error::StepError,
-    transfer::{BATCH_MAX, PeerClient},
+    transfer::{BATCH_MAX, Partition, PeerClient},
 };
 
-/// While mappers are still finishing one by one, a reducer asks about them at most this often. For 2,000
-/// reducers that is 8,000 queries a second, shared among the notaries.
+/// While mappers are still finishing one by one, a reducer asks about them at most this often, on average over the
+/// partitions. For 2,000 reducers that is 8,000 queries a second, shared among the notaries.
 const QUERY_GAP: Duration = Duration::from_millis(250);
 
-/// The slots and roots that a query asked about, and the notary's answer in the same order.
-type Column = (Vec<(usize, Root)>, io::Result<Vec<PieceRef>>);
+/// An output whose table only notaries can look into.
+#[derive(Clone, Copy)]
+struct Unnamed {
+    slot: usize,
+    task: u32,
+    root: Root,
+}
+
+/// The notaries' answers.
+type Named = io::Result<Vec<(Unnamed, PieceRef)>>;
 
 /// For one attempt, the name of the piece that it reads from each source.
 pub struct PieceNames<'a> {
@@ -37,30 +45,30 @@ pub struct PieceNames<'a> {
     stage: u8,
     /// Which piece of each source the task reads.
     piece: u32,
+    /// Into how many the sources' tables are divided, if there are notaries enough.
+    partitions: usize,
     /// For each slot, the root last heard of, and the name once it is known. A root changes if its output is replaced.
     rows: Vec<Option<(Root, Option<PieceRef>)>>,
     /// How many slots have had no source yet. While there are any, queries wait for more to ask about.
     unknown_roots: usize,
-    to_query: Vec<(usize, Root)>,
-    query: Option<BoxFuture<'a, Column>>,
+    to_query: Vec<Unnamed>,
+    query: Option<BoxFuture<'a, Named>>,
     last_query: Option<Instant>,
-    /// Slots that have their names, and wait for the rest of a long list to have theirs.
-    learned: Vec<usize>,
 }
 
 impl<'a> PieceNames<'a> {
-    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32) -> Self {
-        let (to_query, query, last_query, learned) = Default::default();
+    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, partitions: usize) -> Self {
+        let (to_query, query, last_query) = Default::default();
         Self {
             client,
             stage,
             piece,
+            partitions,
             rows: Vec::new(),
             unknown_roots: 0,
             to_query,
             query,
             last_query,
-            learned,
         }
     }
 
@@ -91,7 +99,7 @@ impl<'a> PieceNames<'a> {
             .map(|table| table.0.get(self.piece as usize).copied().ok_or(StepError::ShortTable))
             .transpose()?;
         if name.is_none() {
-            self.to_query.push((slot, source.root));
+            self.to_query.push(Unnamed { slot, task: source.index, root: source.root });
         }
         self.rows[slot] = Some((source.root, name));
         Ok(name)
@@ -108,42 +116,47 @@ impl<'a> PieceNames<'a> {
     /// A list that takes several queries is returned whole. Each part would be fetched before the next was known, and a
     /// holder would be dialled once for each of its outputs.
     pub async fn learn(&mut self, may_grow: bool) -> io::Result<Vec<usize>> {
-        while self.learn_a_batch(may_grow).await? == BATCH_MAX && !self.to_query.is_empty() {}
-        Ok(std::mem::take(&mut self.learned))
-    }
-
-    /// Returns how many it asked about.
-    async fn learn_a_batch(&mut self, may_grow: bool) -> io::Result<usize> {
         let query = match &mut self.query {
             Some(query) => query,
             None if self.to_query.is_empty() => return std::future::pending().await,
             None => {
                 let may_get_more = may_grow || self.unknown_roots > 0;
-                let can_wait = may_get_more && self.to_query.len() < BATCH_MAX && self.learned.is_empty();
+                let can_wait = may_get_more && self.to_query.len() < BATCH_MAX * self.partitions;
                 if let Some(last) = self.last_query.filter(|_| can_wait) {
-                    tokio::time::sleep_until((last + QUERY_GAP).into()).await;
+                    tokio::time::sleep_until((last + QUERY_GAP * self.partitions as u32).into()).await;
                 }
                 self.last_query = Some(Instant::now());
-                let asked = self.to_query.split_off(self.to_query.len().saturating_sub(BATCH_MAX));
-                let column = self.client.column(self.piece, asked.iter().map(|&(_, root)| root).collect());
-                self.query.insert(column.map(|names| (asked, names)).boxed())
+                let asked = std::mem::take(&mut self.to_query);
+                self.query.insert(names_of(self.client, self.piece, self.partitions, asked).boxed())
             }
         };
-        let (asked, names) = query.await;
+        let named = query.await;
         self.query = None;
-        let names = names?;
-        if names.len() != asked.len() {
-            return Err(StepError::ShortTable.into());
-        }
-        let note = |((slot, asked), name)| match &mut self.rows[slot] {
-            Some((root, known)) if *root == asked => {
+        let note = |(asked, name): (Unnamed, PieceRef)| match &mut self.rows[asked.slot] {
+            Some((root, known)) if *root == asked.root => {
                 *known = Some(name);
-                Some(slot)
+                Some(asked.slot)
             }
             _ => None,
         };
-        let count = asked.len();
-        self.learned.extend(asked.into_iter().zip(names).filter_map(note));
-        Ok(count)
+        Ok(named?.into_iter().filter_map(note).collect())
     }
+}
+
+/// Asks each partition's notaries about their own tables.
+async fn names_of(client: PeerClient<'_>, piece: u32, partitions: usize, mut asked: Vec<Unnamed>) -> Named {
+    let notaries = client.node.roster().notaries.len();
+    let partition = |it: &Unnamed| Partition::of(it.task, partitions, notaries);
+    asked.sort_by_key(partition);
+    let (mut named, mut rest) = (Vec::new(), &asked[..]);
+    while let Some(first) = rest.first().map(partition) {
+        let batch;
+        (batch, rest) = rest.split_at(rest.partition_point(|it| partition(it) == first).min(BATCH_MAX));
+        let names = client.column(first, piece, batch.iter().map(|it| it.root).collect()).await?;
+        if names.len() != batch.len() {
+            return Err(StepError::ShortTable.into());
+        }
+        named.extend(batch.iter().copied().zip(names));
+    }
+    Ok(named)
 }

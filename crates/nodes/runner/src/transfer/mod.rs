@@ -15,6 +15,7 @@ mod credit;
 mod lingering;
 mod memory;
 mod notaries;
+mod partitions;
 mod pull;
 mod serve;
 #[cfg(feature = "lab")]
@@ -38,6 +39,7 @@ pub use self::{
 pub(crate) use self::{
     memory::MemoryPool,
     notaries::{NotaryReply, open_ended},
+    partitions::Partition,
     pull::{PullError, PullEvent},
 };
 use crate::RunnerNode;

@@ -24,7 +24,8 @@ use tokio::{
 use tokio_util::io::ReaderStream;
 
 use super::{
-    COLUMN_PATH, ColumnQuery, CreditWriter, PIECES_PATH, PeerClient, Reply, STORE_TABLE_PATH, TABLE_PATH,
+    COLUMN_PATH, ColumnQuery, CreditWriter, PIECES_PATH, Partition, PeerClient, Reply, STORE_TABLE_PATH,
+    TABLE_PATH,
 };
 use crate::error::StepError;
 
@@ -65,21 +66,35 @@ impl PeerClient<'_> {
         }
     }
 
-    /// The name of this piece in each of these tables.
+    /// The name of this piece in each of these tables, which are all of one partition.
     ///
     /// A worker's queries take turns. Each that was under way beside another would need a connection of its own, and a batch of
     /// tiny tasks would cost a handshake for each.
-    pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
-        match self.node.role.store() {
-            Some(store) => store.column(self.capability.body.job, piece, roots).await,
-            None => self.ask(COLUMN_PATH, &encode_frame(&ColumnQuery { piece, roots })).await,
+    pub async fn column(
+        self,
+        partition: Partition,
+        piece: u32,
+        roots: Vec<Root>,
+    ) -> io::Result<Vec<PieceRef>> {
+        let query = encode_frame(&ColumnQuery { piece, roots: roots.clone() });
+        let Some(store) = self.node.role.store() else {
+            return self.ask(partition, COLUMN_PATH, &query).await;
+        };
+        // A notary that runs a reducer asks once, and then loads the tables itself.
+        let own_place = self.node.roster().notaries.iter().position(|it| it.peer.id == self.node.key.id());
+        if own_place.is_some_and(|place| !partition.is_kept_by(place))
+            && let Some(keeper) = self.notaries(partition).first().filter(|it| it.id != self.node.key.id())
+            && let Ok(names) = self.ask_one(keeper, COLUMN_PATH, &query, 2 * HEDGE_DELAY + backoff(0)).await
+        {
+            return Ok(names);
         }
+        store.column(self.capability.body.job, piece, roots).await
     }
 
     pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
         let table: Arc<PieceTable> = match self.node.role.store() {
             Some(store) => store.table(self.capability.body.job, root).await?,
-            None => self.ask(TABLE_PATH, &encode_frame(&root)).await?,
+            None => self.ask(Partition::WHOLE, TABLE_PATH, &encode_frame(&root)).await?,
         };
         if table.root() == root { Ok(table) } else { Err(StepError::WrongTable.into()) }
     }
@@ -92,18 +107,28 @@ impl PeerClient<'_> {
         match self.node.role.store() {
             Some(store) => store.store_table(&self.capability.body, table.clone(), replaces).await,
             None => {
-                self.ask(STORE_TABLE_PATH, &[encode_frame(&replaces), encode_frame(table)].concat()).await
+                self.ask(
+                    Partition::WHOLE,
+                    STORE_TABLE_PATH,
+                    &[encode_frame(&replaces), encode_frame(table)].concat(),
+                )
+                .await
             }
         }
     }
 
     /// Asks one notary after another, for a whole lease, which outlasts a restart. The time that each is given is short
     /// at first, to get past a dead one, and doubles every round.
-    async fn ask<R: DeserializeOwned>(self, path: &str, frames: &[u8]) -> io::Result<R> {
+    async fn ask<R: DeserializeOwned>(
+        self,
+        partition: Partition,
+        path: &str,
+        frames: &[u8],
+    ) -> io::Result<R> {
         let (began, mut last_cause) = (Instant::now(), "the grid has none".to_owned());
         for round in 0.. {
             let turn = if path == COLUMN_PATH { Some(self.node.column_turn.lock().await) } else { None };
-            for notary in self.notaries() {
+            for notary in self.notaries(partition) {
                 match self.ask_one(&notary, path, frames, 2 * HEDGE_DELAY + backoff(round)).await {
                     Ok(answer) => return Ok(answer),
                     Err(error) => {
@@ -122,14 +147,13 @@ impl PeerClient<'_> {
         Err(StepError::NotariesUnavailable { last_cause }.into())
     }
 
-    /// Each worker has its own order, which spreads the load and keeps it to one connection.
-    fn notaries(self) -> Vec<Peer> {
-        let mut notaries: Vec<_> =
-            self.node.roster().notaries.iter().map(|member| member.peer.clone()).collect();
+    /// Each worker has its own order, which spreads the load and keeps it to one connection for each partition.
+    fn notaries(self, partition: Partition) -> Vec<Peer> {
+        let roster = self.node.roster();
         let own =
             u16::from_le_bytes(*self.node.key.id().as_bytes().first_chunk().expect("an id is 32 bytes"));
-        let first = usize::from(own).checked_rem(notaries.len()).unwrap_or(0);
-        notaries.rotate_left(first);
+        let order = partition.order(roster.notaries.len(), own.into());
+        let mut notaries: Vec<_> = order.map(|place| roster.notaries[place].peer.clone()).collect();
         notaries.sort_by_key(|notary| self.node.peers.is_deprioritised(notary.id));
         notaries
     }
