@@ -84,7 +84,7 @@ impl PeerClient<'_> {
         let own_place = self.node.roster().notaries.iter().position(|it| it.peer.id == self.node.key.id());
         if own_place.is_some_and(|place| !partition.is_kept_by(place))
             && let Some(keeper) = self.notaries(partition).first().filter(|it| it.id != self.node.key.id())
-            && let Ok(names) = self.ask_one(keeper, COLUMN_PATH, &query, 2 * HEDGE_DELAY + backoff(0)).await
+            && let Ok(names) = self.ask_one(keeper, COLUMN_PATH, &query, Patience::default().wait()).await
         {
             return Ok(names);
         }
@@ -117,8 +117,7 @@ impl PeerClient<'_> {
         }
     }
 
-    /// Asks one notary after another, for a whole lease, which outlasts a restart. The time that each is given is short
-    /// at first, to get past a dead one, and doubles every round.
+    /// Asks one notary after another, for a whole lease, which outlasts a restart.
     async fn ask<R: DeserializeOwned>(
         self,
         partition: Partition,
@@ -126,15 +125,19 @@ impl PeerClient<'_> {
         frames: &[u8],
     ) -> io::Result<R> {
         let (began, mut last_cause) = (Instant::now(), "the grid has none".to_owned());
-        for round in 0.. {
+        let mut patience = Patience::default();
+        'asking: for round in 0.. {
             let turn = if path == COLUMN_PATH { Some(self.node.column_turn.lock().await) } else { None };
             for notary in self.notaries(partition) {
-                match self.ask_one(&notary, path, frames, 2 * HEDGE_DELAY + backoff(round)).await {
+                match self.ask_one(&notary, path, frames, patience.wait()).await {
                     Ok(answer) => return Ok(answer),
                     Err(error) => {
                         tracing::debug!(notary = ?notary.id, %error, "a notary did not answer");
                         self.node.peers.deprioritise(notary.id);
                         last_cause = error.to_string();
+                        if matches!(error, Error::Timeout(_)) && !patience.grow() {
+                            break 'asking;
+                        }
                     }
                 }
             }
@@ -203,6 +206,27 @@ impl PeerClient<'_> {
         };
         link.down.limiter.take(answer.len()).await;
         assay_https::decode(&answer)
+    }
+}
+
+/// How long a notary gets to answer. That is short at first, to get past a dead one, and doubles whenever it runs out.
+///
+/// Where notaries are merely busy, many short tries would all fail, and each would leave another notary with work that nobody waits for.
+#[derive(Default)]
+struct Patience {
+    timeouts: u32,
+}
+
+impl Patience {
+    fn wait(&self) -> Duration {
+        LEASE.min((2 * HEDGE_DELAY) * (1 << self.timeouts))
+    }
+
+    /// Returns whether there is a longer wait to try.
+    fn grow(&mut self) -> bool {
+        let can_grow = self.wait() < LEASE;
+        self.timeouts += u32::from(can_grow);
+        can_grow
     }
 }
 

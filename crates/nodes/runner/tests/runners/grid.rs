@@ -129,6 +129,7 @@ impl Grid {
             key: notary_key.clone(),
             parts: Default::default(),
             tables: Default::default(),
+            saving_time: Default::default(),
             disk: Default::default(),
         });
         let (role, router) = NotaryRole::new(notary, notary_service.clone(), 1);

@@ -112,3 +112,12 @@ async fn a_table_that_no_notary_can_give_is_an_outage_and_not_a_fault_of_the_tas
     grid.assign(&reader, MAPPER, AttemptKind::Copy, &[source]);
     assert_eq!(reader.failure().await, FailureKind::Unavailable);
 }
+
+#[tokio::test]
+async fn a_busy_notary_is_given_ever_longer_to_answer() {
+    let (mut grid, _notary) = Grid::start().await;
+    *grid.notary_service.saving_time.lock().unwrap() = std::time::Duration::from_secs(11);
+    let mut mapper = grid.worker().await;
+    let source = grid.map(&mut mapper, 0, &part(0)).await;
+    assert!(grid.notary_service.tables.lock().unwrap().contains_key(&source.root));
+}

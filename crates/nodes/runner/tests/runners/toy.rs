@@ -119,6 +119,8 @@ pub struct MemoryNotary {
     pub tables: Mutex<HashMap<Root, Arc<PieceTable>>>,
     /// No table is read while a test holds it.
     pub disk: tokio::sync::Mutex<()>,
+    /// How long it takes to store a table.
+    pub saving_time: Mutex<std::time::Duration>,
 }
 
 #[async_trait]
@@ -159,6 +161,8 @@ impl LocalStore for MemoryNotary {
         _: Option<Root>,
     ) -> io::Result<Signed<TableAck>> {
         let (root, pieces, bytes) = (table.root(), table.0.len() as u32, table.bytes());
+        let saving_time = *self.saving_time.lock().unwrap();
+        tokio::time::sleep(saving_time).await;
         self.tables.lock().unwrap().insert(root, Arc::new(table));
         Ok(self.key.sign(TableAck {
             job: capability.job,
