@@ -172,7 +172,8 @@ impl Gauges {
 /// Every counter `assay_notary_NAME_bytes_total` by its name, summed over the notaries that answer.
 pub fn operator_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
     let mut sums = BTreeMap::new();
-    for metrics in cluster.roster().notaries.iter().flat_map(|notary| Metrics::scrape(&notary.url)) {
+    let scrape = |url| Metrics::scrape_trusting(url, &[], &cluster.manifest().token);
+    for metrics in cluster.roster().notaries.iter().flat_map(|notary| scrape(&notary.url)) {
         for (name, bytes) in metrics.between("assay_notary_", "_bytes_total") {
             *sums.entry(name.to_owned()).or_default() += bytes;
         }
