@@ -4,6 +4,7 @@
 //! - [`ConnectionLimiter`] bounds a server's connections, and shares them fairly among source addresses.
 //! - [`DiskReserve`] keeps a notary out of the room that the ledger needs.
 //! - [`failover`] tries one server after another, and bounds how many requests a slow server causes.
+//! - `heap` gives freed memory back to the system.
 //! - [`TokenBucket`] is the arithmetic of every limit on a rate.
 //! - [`RateLimiter`] holds a link to a number of bytes a second, and shares it among streams.
 
@@ -12,6 +13,8 @@
 mod connections;
 mod disk;
 pub mod failover;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod heap;
 mod rate;
 mod token_bucket;
 mod wire;

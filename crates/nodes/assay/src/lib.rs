@@ -4,8 +4,6 @@
 //! data goes to stdout, and all else to stderr.
 
 pub mod catalog;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-pub mod heap;
 pub mod logging;
 pub mod self_test;
 pub mod version;
@@ -32,7 +30,7 @@ pub fn run(
     let runtime = runtime.expect("the system lets us start threads");
     if long_lived {
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        runtime.spawn(heap::keep_releasing());
+        runtime.spawn(assay_limits::heap::keep_releasing());
     }
     let outcome = runtime.block_on(command);
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.

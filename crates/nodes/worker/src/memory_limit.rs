@@ -29,6 +29,10 @@ const PROGRAM_BYTES: u64 = 500_000_000;
 const GROWTH_BYTES_PER_SECOND: f64 = 4e9;
 const SLEEP_MIN: Duration = Duration::from_millis(2);
 const SLEEP_MAX: Duration = Duration::from_secs(1);
+/// Within this share of the limit, freed memory is given back at once.
+const RELEASE_WITHIN_ONE_IN: u64 = 4;
+/// It is given back again when the process has grown by this share of the limit since.
+const RELEASE_AGAIN_ONE_IN: u64 = 16;
 
 /// The limit, shared between the daemon and the watching thread.
 pub struct MemoryLimit {
@@ -69,8 +73,10 @@ impl MemoryLimit {
 
     fn watch(&self, program: &Path) -> ! {
         let mut enforced = self.bytes.load(Relaxed);
+        let mut gauge = Gauge::default();
         loop {
-            let (resident, wanted) = (resident_bytes().unwrap_or(0), self.bytes.load(Relaxed));
+            let wanted = self.bytes.load(Relaxed);
+            let resident = gauge.read(wanted, || resident_bytes().unwrap_or(0), release_freed_memory);
             enforced = if resident <= wanted { wanted } else { enforced.max(wanted) };
             let Some(room) = enforced.checked_sub(resident) else { break };
             let seconds = room as f64 / (GROWTH_BYTES_PER_SECOND * f64::from(self.cores.load(Relaxed)));
@@ -90,15 +96,70 @@ impl MemoryLimit {
     }
 }
 
+/// Reads the resident size, and keeps freed memory from counting against the limit.
+///
+/// The allocator keeps what a kernel has freed, which spares the next one its page faults. But it keeps that for each thread, so a few
+/// kernels that ran one after another can look like several at once.
+#[derive(Default)]
+struct Gauge {
+    /// The lowest reading since memory was last given back.
+    lowest: u64,
+}
+
+impl Gauge {
+    fn read(&mut self, limit: u64, resident: impl Fn() -> u64, release: impl FnOnce()) -> u64 {
+        let bytes = resident();
+        self.lowest = self.lowest.min(bytes);
+        let is_near = bytes > limit - limit / RELEASE_WITHIN_ONE_IN;
+        let has_grown = bytes - self.lowest > limit / RELEASE_AGAIN_ONE_IN;
+        if !(bytes > limit || is_near && has_grown) {
+            return bytes;
+        }
+        release();
+        self.lowest = resident();
+        self.lowest
+    }
+}
+
+fn release_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    assay_limits::heap::release();
+}
+
 fn resident_bytes() -> Option<u64> {
     memory_stats::memory_stats().map(|memory| memory.physical_mem as u64)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use assay_runner::Limits;
 
     use super::*;
+
+    #[test]
+    fn freed_memory_is_given_back_before_it_counts_and_only_near_the_limit() {
+        let (mut gauge, freed, releases) = (Gauge::default(), Cell::new(0), Cell::new(0));
+        let mut read = |used: u64, newly_freed: u64| {
+            freed.set(freed.get() + newly_freed);
+            let release = || {
+                freed.set(0);
+                releases.set(releases.get() + 1);
+            };
+            (gauge.read(1600, || used + freed.get(), release), releases.get())
+        };
+        assert_eq!(read(400, 400), (800, 0));
+        assert_eq!(read(400, 900), (400, 1));
+        assert_eq!(read(1550, 0), (1550, 2));
+        assert_eq!(
+            read(1550, 20),
+            (1570, 2),
+            "a process that is really large is not searched at every reading"
+        );
+        assert_eq!(read(1550, 40), (1550, 3));
+        assert_eq!(read(1700, 0), (1700, 4));
+    }
 
     #[test]
     fn peers_alone_cannot_bring_a_worker_to_its_memory_limit() {

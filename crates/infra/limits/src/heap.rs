@@ -27,10 +27,15 @@ pub fn limit_arenas() {
     mallopt(M_ARENA_MAX, (cores / 2).max(2).try_into().unwrap_or(c_int::MAX));
 }
 
-/// Gives back the free pages that lie between blocks in use. Otherwise a node stays as large as its busiest moment.
+/// Gives back the free pages that lie between blocks in use. It blocks.
+pub fn release() {
+    malloc_trim(0);
+}
+
+/// Does so now and then. Otherwise a node stays as large as its busiest moment.
 pub async fn keep_releasing() {
     loop {
         tokio::time::sleep(RELEASE_EVERY).await;
-        tokio::task::spawn_blocking(|| malloc_trim(0)).await.ok();
+        tokio::task::spawn_blocking(release).await.ok();
     }
 }
