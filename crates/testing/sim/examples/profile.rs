@@ -7,7 +7,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use assay_sim::{
-    ATTACKS, Behaviour,
+    ATTACKS, Behaviour, Spread,
     profile::{Costs, Liars, Profile, Start},
 };
 use assay_tidewater::plan::Overrides;
@@ -27,6 +27,9 @@ struct Options {
     /// What some of the workers do, in place of the profile's liars. They take several attacks in turn
     #[arg(long, value_delimiter = ',', value_parser = attacks())]
     attack: Vec<Behaviour>,
+    /// In place of the profile's liars, 2% of the workers each lie once in this stage, of which the mappers' is 0
+    #[arg(long)]
+    lie_in: Option<u8>,
     /// How many workers attack [default: 2%]
     #[arg(long)]
     attackers: Option<usize>,
@@ -175,6 +178,10 @@ impl Options {
         if !self.attack.is_empty() {
             let attackers = self.attackers.unwrap_or(profile.workers.div_ceil(50));
             profile.liars = Liars::Listed(self.attack.iter().copied().cycle().take(attackers).collect());
+        }
+        if let Some(stage) = self.lie_in {
+            let liars = self.attackers.unwrap_or(profile.workers.div_ceil(50));
+            profile.liars = Liars::Listed(vec![Behaviour::LiesOnce(stage, Spread::Pieces(63)); liars]);
         }
         profile.nats = self.nats.as_ref().map(|shares| [shares[0], shares[1]]).or(profile.nats);
         profile = if self.rich { profile.with_rich_attackers() } else { profile };
