@@ -45,6 +45,7 @@ impl TaskNeeds {
                 || shuffle::is_among_the_last(state, job, id)
                 || shuffle::is_too_large_for_a_home(state, job, id)
                 || seals::follows_a_notarys_run(state, job, id)
+                || seals::reads_from_a_suspect(state, job, id)
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         let is_unreadable = read.is_some() && seals::keeps_failing(state, job, id)

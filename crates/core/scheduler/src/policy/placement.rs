@@ -181,11 +181,17 @@ impl<'a> PlacementSearch<'a> {
     /// the task before, a holder of its only input, one that is connected to that holder, and one of a small shuffle's workers.
     fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
+        // A joint seal's bytes must cross the line of the sealer's holder wherever the members run. Only a seal can show that it
+        // withholds them.
+        let holds_sealer = |runner: &RunnerState| {
+            let sealer = job.pipeline.joint_sealer(task);
+            sealer.is_some_and(|sealer| state.holders(job, sealer).all(|it| it.id() == runner.id()))
+        };
         let is_fit = |runner: &RunnerState, overcommit: u32| {
             let is_free = runner.serves(pool) && runner.has_slot(pool, overcommit.max(self.overcommit()));
             is_free
                 && runner.can_run(&job.pipeline)
-                && !runner.is_on_probation
+                && (!runner.is_on_probation || holds_sealer(runner))
                 && self.has_disk(runner)
                 && self.may_take(runner)
                 && !self.has_failed(runner)

@@ -9,7 +9,7 @@ use assay_protocol::AttemptKind;
 
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX},
-    state::State,
+    state::{RunnerState, State},
 };
 
 /// Whether a notary should check the task's seal.
@@ -74,6 +74,17 @@ pub(crate) fn follows_a_notarys_run(state: &State, job: &Job, id: TaskId) -> boo
     let is_on_a_notary =
         |sealer| job.task(sealer).adjudicated && state.holders(job, sealer).any(|it| it.is_notary());
     job.pipeline.joint_sealer(id).is_some_and(is_on_a_notary)
+}
+
+/// Whether a member's input is only with workers that have failed at it. Another worker would read it from those, and could not
+/// show that they withhold it. A notary can, and takes in no more than the seal would have.
+pub(crate) fn reads_from_a_suspect(state: &State, job: &Job, id: TaskId) -> bool {
+    let avoided = &state.task(job.id, id).avoided;
+    let is_suspect = |holder: &RunnerState| avoided.contains(&holder.principal());
+    job.pipeline.joint_sealer(id).is_some_and(|sealer| {
+        let table = state.task(job.id, sealer);
+        table.is_held && !table.wants_copy && state.holders(job, sealer).all(is_suspect)
+    })
 }
 
 /// Whether notaries keep failing to read for this task. A false output may be the very reason, so they run whatever they were to
