@@ -66,7 +66,7 @@ impl Sim {
             return self.give_up(who, id, FailureKind::Unavailable);
         }
         if matches!(assignment.kind, AttemptKind::Seal | AttemptKind::Persist)
-            && assignment.pipeline.must_store(assignment.task.stage)
+            && outputs_read(&assignment).all(|task| assignment.pipeline.must_store(task.stage))
         {
             self.copy_files(who, &assignment);
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{JobId, TaskId};
 use assay_protocol::Assignment;
 
 use crate::{NodeIndex, Sim, store::ObjectKind};
@@ -23,7 +24,16 @@ impl Sim {
     }
 
     /// Charges for the copies of the files that a notary's attempt has proven.
-    pub(crate) fn copy_files(&mut self, writer: NodeIndex, &Assignment { job, task, .. }: &Assignment) {
+    pub(crate) fn copy_files(
+        &mut self,
+        writer: NodeIndex,
+        &Assignment { job, task, kind, ref pipeline, .. }: &Assignment,
+    ) {
+        let (stage, read) = kind.outputs_read(pipeline, task);
+        read.for_each(|index| self.copy_file(writer, job, TaskId::new(stage, index)));
+    }
+
+    fn copy_file(&mut self, writer: NodeIndex, job: JobId, task: TaskId) {
         let bytes = self.jobs[&job].model.extra_bytes(task);
         let name = Hash::of_value("stored", &(job, task));
         for owner in self.owners_at_other_sites(writer, ObjectKind::Result, name) {
