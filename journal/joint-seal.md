@@ -2,7 +2,7 @@
 
 - **Problem.** Notaries read each solid k-mer twice: in a reducer's table, and again in a graph task's shard. Their inbound link is what is scarce at full size.
 - **Decision.** One seal reads all of a reducer's shards, each with a *witness* of the weak k-mers, and holds them against the input's tally. No notary reads the table.
-- **Result.** See [what it gains](#what-it-gains).
+- **Result.** Simulated, notaries take in 15% less after the upload, and a job whose scarce link is theirs ends 4% sooner. Where uplinks are scarce it gains 1%.
 - **Status.** Current. [kmer-seals.md](kmer-seals.md) has the tally and the check of form, which it reuses.
 
 A k-mer is *solid* if its count reaches `min_count`, and *weak* otherwise. Shards hold only the solid ones, but the input's tally covers all. So a reducer now
@@ -61,6 +61,29 @@ A graph task that rejects its table breaks the seal without anybody reading it.
 | Reject a true table | Convicted, and the job goes on | `a_false_rejection_breaks_the_seal_and_fails_no_job` |
 
 `every_promise_holds_with_joint_seals` mixes such liars with crashes in the simulator, and `lab torture` recruits them.
+
+## What it gains
+
+**Simulated,** with liars and churn, on seeds 11, 12 and 13. Nothing but the seal differs between the columns.
+
+    cargo run --release -p assay-sim --example profile -- tenth 11
+
+| | Separate seals | One seal |
+|---|---|---|
+| `tenth`: time over the floor | 1.83, 1.85, 1.93 | 1.75, 1.73, 1.85 |
+| GB that its notaries took from workers | 204, 206, 222 | 173, 169, 190 |
+| Tasks that they ran, of 40,440 | 65, 76, 69 | 1,758, 1,234, 1,138 |
+| `homes`: time over the floor | 1.91, 1.89, 1.95 | 1.89, 1.87, 1.83 |
+| GB that its notaries took from workers | 1.22, 1.07, 1.11 | 1.08, 0.93, 0.96 |
+
+We had expected 0.18 of the floor on `tenth`, from a model in which shards simply cost nothing. It is 0.09. That model left out the costs below.
+
+## What went wrong
+
+- **Withholders hid behind their graph tasks.** A worker on probation got no new tasks, so its table's graph tasks went to others, who waited for that table. One worker's complaint is not believed,
+  so it took 190 s to find out, where a notary's read had taken 80. With two withholders a job of 457 s took 730 to 816, over its bound. Now graph tasks stay with their table's holder even on probation, and go to a notary
+  if it fails at them: 664 s, against 652 with separate seals. Sending them to a notary at once was as quick, but under that attack a third of the honest workers were on probation too, and notaries ran a third of the stage.
+- **The earlier version's bytes moved.** The planner gave joint seals to jobs of that version too, and the workers' self-test refused to let any join.
 
 ## What it costs
 
