@@ -50,3 +50,21 @@ Every reducer waits for a spot check, which made it a new place to stall. Each n
   encoding, by arithmetic some 30 times as long: 40 minutes at full size, at the slowest rate that draws no complaint.
 - **See the draw, stall, and claim the output again.** The draw now comes from the tally secret and the root. Its test
   fails with fresh dice, with the root alone, and with the secret alone.
+
+## When all the liars strike as mappers
+Smaller tasks doubled the mappers, and so the liars' turns. A lie in 63 pieces often passes its spot check. Seals find it only when the notaries' inbound link is at its fullest, and each
+search for the culprit takes a reducer's whole input over that link. With 2% of the workers lying so, that cost 17% of the job's time.
+
+So **once a mapper has been convicted, every later one is audited,** if a worker is idle for each and uplinks are to spare. The auditor reads the input from the mapper, which was dropped
+on paper above. It works now because mappers run during the upload, when their uplinks are idle. A liar that starves its auditor only sends it to the notaries.
+
+| `tenth`, **simulated**, seeds 11 to 13 | 3% audited | All, after a conviction |
+|---|---|---|
+| Time over the floor, with churn and no liar | 1.61, 1.64, 1.66 | The same, since nobody is convicted |
+| Liars in all stages | 1.75, 1.73, 1.85 | 1.73, 1.70, 1.72 |
+| Liars only as mappers (`--lie-in 0`) | 1.89, 1.94, 1.89 | 1.79, 1.83, 1.71 |
+| In those last runs: times that notaries sent the input | 1.07 to 1.09 | 1.21 to 1.22 |
+| Bytes that left the homes, over the payload | 1.27 to 1.28 | 1.43 to 1.47 |
+
+Such liars still cost 9%. About a seventh of the audits read from the notaries, whose outbound link is full, so the last mappers start later. The other design has each reducer check each
+piece, against a second checksum under a key of its own. It would catch every such lie for no bytes, but notaries would compute that checksum for every k-mer that they take in, and their cores are what limits a real upload. It is not built.

@@ -54,9 +54,10 @@ pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) ->
 }
 
 /// How many more auditors the job's policy asks for, beyond those that a proof needs.
-pub(crate) fn sample(rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
+pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
+        AuditPolicy::Weighted if is_worth_auditing_all(state, job, id.stage) => 1.0,
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
     };
@@ -64,6 +65,16 @@ pub(crate) fn sample(rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: boo
     let (task, wanted) =
         (job.task(id), if outsized::is_outsized(job, id) { OUTSIZED_AUDITORS } else { is_drawn.into() });
     wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
+}
+
+/// Whether to audit every mapper. A narrow lie often passes its spot check, and is then found only by the seals, at the cost of the
+/// notaries' link. An audit finds it at once, and costs that link nothing if the mapper passes its input on. So it is worth
+/// having once a mapper has lied, if a worker is idle for each (journal/spot-checks.md).
+fn is_worth_auditing_all(state: &State, job: &Job, stage: u8) -> bool {
+    job.pipeline.stage(stage).proof_method == ProofMethod::NextSeal
+        && job.counts(stage).convictions > 0
+        && state.throughput.fleet().idle >= job.expected_tasks(stage)
+        && estimate::are_uplinks_to_spare(state, job, stage)
 }
 
 /// Up to `count` accounts, uniformly from the eligible ones that have not signed, disputed or been drawn for this output.

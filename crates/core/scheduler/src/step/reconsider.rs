@@ -151,7 +151,7 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
     }
     if task.promised.is_none() {
         let newcomer = audits::newcomer(state, ledger, job, id);
-        count = count.max(audits::sample(rng, job, id, newcomer.is_some()));
+        count = count.max(audits::sample(state, rng, job, id, newcomer.is_some()));
         newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
     }
     let root = task.root().expect("only a current output is owed a draw");

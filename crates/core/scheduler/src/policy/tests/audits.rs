@@ -85,7 +85,7 @@ fn the_draw_for_a_proof_waits_a_lease_for_idle_workers_that_may_be_at_a_frozen_c
 /// The mean number of sampled auditors, times 100.
 fn audit_percent(fixture: &Fixture, task: TaskId, is_newcomer: bool) -> usize {
     let rng = &mut StdRng::seed_from_u64(1);
-    let sample = |_| audits::sample(rng, &fixture.job, task, is_newcomer);
+    let sample = |_| audits::sample(&fixture.state, rng, &fixture.job, task, is_newcomer);
     (0..DRAWS).map(sample).sum::<usize>() * 100 / DRAWS
 }
 
