@@ -1,7 +1,7 @@
 //! Checks a graph task's witness beside its shard: no weak k-mer occurs twice, and none is in the shard too.
 //!
-//! Otherwise a liar could split a count, as 7 into a solid 6 and a weak 1, or 2 into two weak ones, and keep the tally. Nothing
-//! else is checked. A witness is no part of the result, so it may have any paths and models.
+//! Otherwise a liar could split a count, as 7 into a solid 6 and a weak 1, or 2 into two weak ones, and keep the tally. Beyond
+//! that, only its cost is bounded. A witness is no part of the result, so it may have any paths and models.
 //!
 //! The blocks of a bucket come in *groups*: a solid block with its weak ones, or one weak block alone. Each group must lie after the
 //! one before, in [`slice_order`](crate::stage::slicer::slice_order), and so must each weak block. So two equal k-mers can only be
@@ -19,7 +19,10 @@ use crate::{
         require,
     },
     kmer::{Geometry, Kmer},
-    stage::slicer::{neighbourhoods, span},
+    stage::{
+        slicer::{neighbourhoods, span},
+        witness::WeakBlockCount,
+    },
 };
 
 const OUT_OF_ORDER: &str = "a witness's blocks overlap";
@@ -57,7 +60,9 @@ impl<'a, R: BufRead> WitnessChecker<'a, R> {
         self.check_below(solid.bucket, &mut each)?;
         let (bucket, solid_span) = (solid.bucket, self.span_of(solid));
         require(self.end < Some((bucket, *solid_span.start())), OUT_OF_ORDER)?;
+        let mut count = WeakBlockCount::default();
         while self.blocks.peek() == Some(bucket) && self.check_next(solid)? {
+            count.add(self.blocks.last().kmers.len())?;
             each(self.blocks.last())?;
         }
         self.end = self.end.max(Some((bucket, *solid_span.end())));

@@ -18,13 +18,30 @@ use super::{
 use crate::{
     cpu,
     format::{
-        block::{BlockReader, BlockWriter, KmerClass},
+        block::{BlockReader, BlockWriter, KmerClass, SLICE_KMERS},
         frame::FrameWriter,
         require,
     },
     job::KmerJob,
     kmer::{Geometry, Paths, SuperKmer},
 };
+
+/// Counts the weak blocks of one slice of a shard. Each costs a pass over that slice, so a liar must not make many small ones.
+///
+/// A true one is a part of a slice of the table. All but the first and the last are whole slices, whose solid k-mers together fit in
+/// the shard's one.
+#[derive(Default)]
+pub struct WeakBlockCount {
+    blocks: usize,
+    kmers: usize,
+}
+
+impl WeakBlockCount {
+    pub fn add(&mut self, kmers: usize) -> Result<(), Fault> {
+        (self.blocks, self.kmers) = (self.blocks + 1, self.kmers + kmers);
+        require(self.blocks <= 3 + self.kmers / SLICE_KMERS, "its weak k-mers are in too many blocks")
+    }
+}
 
 /// Reads the table's weak blocks a little behind the shard's writer, so that it never holds more than one.
 pub struct WitnessWriter<'a> {
@@ -77,6 +94,7 @@ impl<'a> WitnessWriter<'a> {
         solid: &[SuperKmer],
         output: &mut dyn Sink,
     ) -> Result<(), Fault> {
+        let mut count = WeakBlockCount::default();
         while self.rest.is_some() || self.read_until(bucket)? {
             let (geometry, rest, block) = (self.geometry, self.rest.take(), self.table.last());
             let (weak, is_earlier) = (rest.as_ref().unwrap_or(&block.paths), block.bucket < bucket);
@@ -84,6 +102,9 @@ impl<'a> WitnessWriter<'a> {
             let halves = beyond.map(|last| split(weak, last, geometry));
             let weak = halves.as_ref().map_or(weak, |[lower, _]| lower);
             if !weak.paths.is_empty() {
+                if !is_earlier {
+                    count.add(weak.counts.len())?;
+                }
                 let writer = &mut self.writer;
                 let payload = cpu::fastest(
                     #[inline(always)]

@@ -424,3 +424,38 @@ proptest! {
         prop_assert!(!passes || output[..WITNESS] == grid.output(task)[..WITNESS]);
     }
 }
+
+/// Each weak block costs a pass over its slice of the shard. So a few bytes for each k-mer could hold a notary for hours.
+#[test]
+fn a_witness_in_many_small_blocks_is_refused_and_so_is_such_a_table() {
+    let honest = grid_with_a_cut_bucket();
+    let geometry = honest.job.geometry;
+    let singly = |(bucket, is_cut, mut entries): (u32, bool, Vec<Entry>)| {
+        entries.sort_by_key(|entry| slice_order(entry.1, geometry));
+        match is_cut && !entries.is_empty() {
+            true => entries.into_iter().map(|entry| (bucket, true, vec![entry])).collect(),
+            false => vec![(bucket, is_cut, entries)],
+        }
+    };
+    let blocks: Vec<_> = honest.weak_blocks().into_iter().flat_map(singly).collect();
+    assert_eq!(honest.verdict_on(honest.with_weak_blocks(&blocks)), Malformed);
+
+    // A graph task, which may be a notary's, would make the same passes. The table's solid blocks stay as they are.
+    let table = honest.output(TABLE).remove(0);
+    let (mut reader, mut frames) =
+        (FrameReader::new(&table[..], honest.job.graph_buckets(0)), FrameWriter::new(0));
+    let (mut weak, mut piece) = (BlockWriter::new(honest.job.params, KmerClass::Weak), Vec::new());
+    let mut crumbs = blocks.iter().filter(|block| block.1).flat_map(|block| &block.2).take(100).peekable();
+    while let Some(bucket) = reader.advance().unwrap() {
+        while let Some(&(_, kmer, count)) = crumbs.next_if(|entry| entry.0 == bucket) {
+            let paths = Paths { paths: vec![alone(bucket, kmer)], counts: vec![count], is_cut: true };
+            piece.extend(frames.frame(bucket, &[]));
+            piece.extend(frames.frame(bucket, weak.encode_without_variants(&paths)));
+        }
+        piece.extend(frames.frame(bucket, reader.payload()));
+    }
+    let inputs = [Piece::from_bytes([&piece, &[0][..], reader.rest().unwrap()].concat())];
+    assert!(
+        matches!(honest.attempt(SHARD, &inputs), Err(Fault::Rejected(why)) if why.contains("too many blocks"))
+    );
+}
