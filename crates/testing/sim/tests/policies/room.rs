@@ -41,6 +41,13 @@ fn jobs_that_each_fit_on_the_disks_all_end_when_they_run_together() {
 }
 
 #[test]
+fn a_job_that_is_larger_than_all_disks_ends_without_the_notaries() {
+    let mut grid = small_disks();
+    let job = grid.submit(job(4e9, 80, 80));
+    assert!(!finish_all(&mut grid, &[job]).has_overflowed);
+}
+
+#[test]
 fn a_reducer_that_is_larger_than_every_disk_is_told_so_and_ends_on_the_notaries() {
     let mut grid = small_disks();
     let job = grid.submit(job(4e9, 80, 1));
@@ -149,19 +156,34 @@ fn jobs_that_began_during_their_uploads_and_do_not_fit_together_take_turns() {
     assert_they_take_turns(&mut grid, &jobs);
 }
 
-#[test]
-fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() {
-    let mut grid = small_disks();
-    let large = grid.submit(job(4e9, 80, 80));
+/// Runs a job of so many reducers to its end, and jobs of seconds beside it.
+fn run_beside_small_jobs(grid: &mut Sim, reducers: u32) -> JobId {
+    let large = grid.submit(job(4e9, 80, reducers));
     let mut times = Vec::new();
     while grid.job(large).ending.is_none() {
         let (small, began) = (grid.submit_as("another", job(1e7, 4, 4)), grid.now());
-        finish(&mut grid, small);
+        finish(grid, small);
         times.push((grid.now() - began).as_secs());
         grid.run_for(MINUTE / 12);
     }
+    assert!(grid.is_right(large) && times.iter().all(|&seconds| seconds < 30), "{times:?}");
+    large
+}
+
+#[test]
+fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() {
+    for reducers in [1, 4] {
+        let mut grid = small_disks();
+        run_beside_small_jobs(&mut grid, reducers);
+        assert!(grid.totals().full_disks > 0);
+    }
+}
+
+#[test]
+fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_runs_in_passes() {
+    let mut grid = small_disks();
+    let large = run_beside_small_jobs(&mut grid, 80);
     assert!(grid.job(large).progress.regenerated >= 80, "it fitted in one pass");
-    assert!(times.iter().all(|&seconds| seconds < 30), "{times:?}");
 }
 
 #[test]
@@ -206,7 +228,7 @@ fn a_job_that_fits_nowhere_lets_later_ones_pass() {
     model.stages[1..].clone_from_slice(&job(1e8, 80, 1).stages[1..]);
     let too_large = grid.submit(model);
     run(&mut grid, job(1e9, 40, 40));
-    assert!(grid.job(too_large).ending.is_none());
+    assert!(!grid.run_until(HOUR, |grid| grid.job(too_large).ending.is_some()));
     add(&mut grid, 4, MachineModel::HOME);
     finish(&mut grid, too_large);
 }
@@ -240,4 +262,14 @@ fn full_notaries_drop_the_sealed_outputs_that_they_can_do_without() {
         std::array::from_fn(|submitter| grid.submit_as(&submitter.to_string(), job(2e8, 8, 16)));
     finish_all(&mut grid, &jobs);
     assert!(grid.totals().full_disks > 0);
+}
+
+#[test]
+fn jobs_end_without_the_operator_if_the_notaries_have_room_for_one_output_at_a_time() {
+    let mut grid = full_notaries(500_000_000);
+    (0..3).for_each(|notary| {
+        grid.set_machine(notary, MachineModel { disk_bytes: 4_000_000, ..MachineModel::NOTARY })
+    });
+    let jobs = [(); 2].map(|()| grid.submit(job(1e9, 40, 40)));
+    finish_all(&mut grid, &jobs);
 }
