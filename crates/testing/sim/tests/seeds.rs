@@ -46,6 +46,16 @@ fn every_promise_holds_with_joint_seals() {
     });
 }
 
+/// The same faults strike jobs of every kind on disks so small that their shuffles run in passes.
+#[test]
+fn every_promise_holds_in_passes() {
+    common::for_each_seed(SEEDS / 10, |seed| {
+        let seals = if seed % 2 == 0 { Seals::Joint } else { Seals::Separate };
+        let leave = if seed % 5 == 0 { Sim::kill } else { Sim::power_off };
+        run_on(Disks::Small, seals, seed, seed % 7 == 0, seed % 3 == 0, leave)
+    });
+}
+
 /// Users' pipelines, whose need of disk cannot be foreseen, and jobs that begin during their uploads, on disks that hold only
 /// some of them. One upload is never closed.
 #[test]
@@ -129,6 +139,24 @@ fn run_sealed(
     has_nats: bool,
     leave: fn(&mut Sim, NodeIndex, bool),
 ) -> Sim {
+    run_on(Disks::Ample, seals, seed, uploads_take_time, has_nats, leave)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Disks {
+    Ample,
+    /// Each holds a few reducers' inputs, and together they hold a part of one shuffle.
+    Small,
+}
+
+fn run_on(
+    disks: Disks,
+    seals: Seals,
+    seed: u64,
+    uploads_take_time: bool,
+    has_nats: bool,
+    leave: fn(&mut Sim, NodeIndex, bool),
+) -> Sim {
     let misbehaviour = |rng: &mut StdRng| match seals {
         Seals::Joint if rng.random_ratio(1, 3) => {
             *[Behaviour::HidesFalseTable, Behaviour::RespellsWitnesses, Behaviour::Pads].choose(rng).unwrap()
@@ -138,7 +166,11 @@ fn run_sealed(
     let machine = |rng: &mut StdRng| {
         let kinds = &Reach::ALL[seed as usize % Reach::ALL.len()..];
         let reach = if has_nats { *kinds.choose(rng).unwrap() } else { Reach::Open };
-        MachineModel { reach, ..machine(rng) }
+        let mut machine = MachineModel { reach, ..machine(rng) };
+        if disks == Disks::Small {
+            machine.disk_bytes = rng.random_range(1..4) * (1 + seed % 11) * 300_000;
+        }
+        machine
     };
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
@@ -147,10 +179,10 @@ fn run_sealed(
     let hostile = rng.random_range(0..7);
     (0..hostile).for_each(|_| _ = grid.add_worker(machine(rng), misbehaviour(rng)));
 
-    let mut jobs = vec![submit(&mut grid, rng, seals, hostile)];
+    let mut jobs = vec![submit(&mut grid, rng, disks, seals, hostile)];
     let (mut down, mut uploading) = (Vec::new(), Vec::new());
     if uploads_take_time {
-        uploading.extend((0..2).map(|_| (grid.open_upload(model(rng, seals, hostile)), 0)));
+        uploading.extend((0..2).map(|_| (grid.open_upload(model(rng, disks, seals, hostile)), 0)));
         jobs.extend(uploading.iter().map(|&(job, _)| job));
     }
     for _ in 0..rng.random_range(0..25) {
@@ -167,7 +199,7 @@ fn run_sealed(
             3 => down.pop().into_iter().for_each(|who| grid.restart(who)),
             4 => grid.cut_off(victim, Duration::from_millis(rng.random_range(0..8000))),
             5 if !notaries.contains(&worker) => grid.ask_to_leave(worker),
-            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, seals, hostile)),
+            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, disks, seals, hostile)),
             7 if rng.random_ratio(1, 4) => {
                 grid.workers().into_iter().for_each(|who| leave(&mut grid, who, true))
             }
@@ -178,7 +210,8 @@ fn run_sealed(
     uploading.into_iter().for_each(|(job, _)| grid.acknowledge(job));
     // The faults end, but the hostile workers stay.
     down.into_iter().for_each(|who| grid.restart(who));
-    grid.add_worker(MachineModel::HOME, Behaviour::Honest);
+    let last = if disks == Disks::Small { machine(rng) } else { MachineModel::HOME };
+    grid.add_worker(last, Behaviour::Honest);
     grid.run_until(Duration::from_secs(4 * 3600), |grid| {
         jobs.iter().all(|&job| grid.job(job).ending.is_some())
     });
@@ -234,9 +267,12 @@ fn go_on_uploading(grid: &mut Sim, job: JobId, saved: &mut u32) -> bool {
     goes_on
 }
 
-fn model(rng: &mut StdRng, seals: Seals, hostile: u8) -> JobModel {
-    let reducers = rng.random_range(1..14);
-    let model = tidewater_job(4e7, rng.random_range(1..9), reducers, reducers * rng.random_range(1..6));
+fn model(rng: &mut StdRng, disks: Disks, seals: Seals, hostile: u8) -> JobModel {
+    let times = if disks == Disks::Small { 5 } else { 1 };
+    let reducers = times * rng.random_range(1..14);
+    let (mappers, graph_tasks) = (times * rng.random_range(1..9), reducers * rng.random_range(1..6));
+    // A second shuffle needs a single summary after it.
+    let model = tidewater_job(4e7, mappers, reducers, graph_tasks.min(200));
     if seals == Seals::Joint {
         let model = model.sealed_jointly();
         return match rng.random_range(0..3) {
@@ -254,8 +290,8 @@ fn model(rng: &mut StdRng, seals: Seals, hostile: u8) -> JobModel {
     }
 }
 
-fn submit(grid: &mut Sim, rng: &mut StdRng, seals: Seals, hostile: u8) -> JobId {
-    let job = grid.submit(model(rng, seals, hostile));
+fn submit(grid: &mut Sim, rng: &mut StdRng, disks: Disks, seals: Seals, hostile: u8) -> JobId {
+    let job = grid.submit(model(rng, disks, seals, hostile));
     if rng.random_ratio(1, 20) {
         grid.corrupt_tally(job, TaskId::new(rng.random_range(1..3), 0));
     }

@@ -122,8 +122,9 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         return AuditStep::Nothing;
     }
     // Once the output is sealed, its audit can still find a liar but proves nothing more. It may finish, but nothing
-    // is waited for or made again for its sake.
-    if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, AttemptKind::Audit)) {
+    // is waited for or made again for its sake. It has no deadline, and a pass would wait for its inputs' room and its slot.
+    let is_in_the_way = || job.is_complete() || state.jobs[&job.id].has_passes();
+    if job.is_sealed(id) && (is_in_the_way() || !needs::can_fetch(state, job, id, AttemptKind::Audit)) {
         return AuditStep::End(Silence::Overdue);
     }
     // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.

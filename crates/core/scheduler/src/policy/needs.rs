@@ -124,7 +124,7 @@ pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) 
     };
     let mappers = state.stage(job.id, mappers).summary;
     match job.task(id) {
-        _ if !passes::is_due(state, job, id) => false,
+        _ if !passes::is_due(state, job, id) || lacks_input_from_a_pass(state, job, id, kind) => false,
         task if task.status == OutputStatus::Uncommitted && kind == AttemptKind::Produce => {
             mappers.is_worth_reading
         }
@@ -146,6 +146,14 @@ pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind)
         Some(mappers) => state.stage(job.id, mappers).summary.all_available && passes::is_due(state, job, id),
         None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
     }
+}
+
+/// Whether an attempt lacks an input that only a pass can make again. It must not keep a slot meanwhile, since the mappers of a
+/// pass are first tries, which wait for one.
+pub(crate) fn lacks_input_from_a_pass(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    let reads_reducers = |mappers: u8| id.stage > mappers + u8::from(kind.runs_kernel());
+    (0..id.stage).any(|mappers| reads_reducers(mappers) && state.stage(job.id, mappers).pass.is_partial())
+        && !can_fetch(state, job, id, kind)
 }
 
 /// First tries wait for a free slot. Repairs do not, as the attempts that fill the fleet may be waiting for them.

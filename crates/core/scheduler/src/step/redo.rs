@@ -189,6 +189,13 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
         soft.was_tried = !soft.attempts.is_empty();
         return;
     }
+    let is_fetching = attempt.fetched.is_none() && !attempt.is_reported && !state.is_expecting_runners();
+    if is_fetching
+        && needs::lacks_input_from_a_pass(state, job, task, kind)
+        && !backstop::is_rescuer(state, attempt)
+    {
+        return state.end_attempt(id);
+    }
     let has_waited_for_repair = attempt.has_waited_for_repair
         || lateness::unhindered_since(state, job, attempt).is_some()
             && !needs::can_fetch(state, job, task, kind);

@@ -143,3 +143,15 @@ fn no_liar_adds_more_than_one_pass() {
         assert!(passes.len() <= 5, "{behaviour:?}: {passes:?}");
     }
 }
+
+#[test]
+fn an_auditor_who_never_answers_holds_up_no_pass() {
+    for model in [model(), model().sealed_jointly()] {
+        let mut grid = fleet(50);
+        let staller = grid.add_worker(disks_of(150), Behaviour::StallsIn(1));
+        let job = grid.submit(model.with_audit_rate(0.5));
+        assert!(passes_until_end(&mut grid, job).len() > 1);
+        assert!(attempts(&grid, job, 1, AttemptKind::Audit).iter().any(|it| it.who == staller));
+        assert_eq!(grid.totals().rescues, 0);
+    }
+}
