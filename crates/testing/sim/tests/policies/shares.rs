@@ -26,7 +26,10 @@ fn a_line_that_was_timed_during_the_upload_gets_its_share_from_the_start() {
     grid.run_for(Duration::from_secs(10));
     grid.acknowledge(job);
     finish(&mut grid, job);
-    let given = [&slow, &fast].map(|workers| mappers_given_to(&grid, job, workers));
+    // Near the end, idle lines get twins as well.
+    let first_tries = &attempts(&grid, job, 0, AttemptKind::Produce)[..70];
+    let given =
+        [mappers_given_to(&grid, job, &slow), first_tries.iter().filter(|it| fast.contains(&it.who)).count()];
     assert!(given[0] == 0 && (17..=23).contains(&given[1]), "{given:?}");
 }
 

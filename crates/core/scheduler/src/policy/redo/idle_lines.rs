@@ -59,7 +59,11 @@ pub(crate) fn relief_bytes(state: &State, job: &Job, id: TaskId) -> Option<f64> 
         estimate::unsent_share(state, job, id) * estimate::credible_bytes(state, job, id) as f64 / 2.0;
     let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + bytes / rate;
     let backlog_s = holder.uplink.unsent_bytes() / holder.uplink.rate();
-    let is_relief = bytes / rate > state.rate_window().as_secs_f64()
+    // A twin costs the operator's link a whole input. That much must be left to send, or less if few of the workers hold anything.
+    let holding =
+        state.stage(job.id, id.stage).given.len() as f64 / state.fleet.census().serving().max(1) as f64;
+    let is_relief = 2.0 * bytes > holding.min(1.0) * estimate::input_bytes(state, job, id.stage) as f64
+        && bytes / rate > state.rate_window().as_secs_f64()
         && backlog_s > LAG_TOLERATED * fresh_s.max(evenly_s).max(input_s);
     is_relief.then_some(bytes)
 }
