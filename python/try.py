@@ -122,6 +122,8 @@ print("stop the workers", flush=True)
 input()
 stuck = grid.submit(reads, k=21)
 raises(TimeoutError, lambda: stuck.wait(timeout=1))
+assert stuck.explain()["waiting_for"] and not stuck.profile()["has_ended"]
+assert {task["stage"] for task in job.profile(tasks=True)["tasks"]} >= {"count", "shuffle", "graph"}
 stuck.cancel()
 assert raises(assay.JobFailed, stuck.wait) == "cancelled"
 assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, kept.id, again.id, stuck.id]

@@ -21,8 +21,8 @@ pub(crate) struct Usage {
     pub otherwise: Limit,
 }
 
-/// What a job waits for if it keeps no resource busy. `are_others_running` is about all other jobs.
-pub(crate) fn other_cause(job: &Job, activity: &JobActivity, are_others_running: bool) -> Limit {
+/// What a job waits for if it keeps no resource busy. It `has_rivals` if other jobs are running that need not give way to it.
+pub(crate) fn other_cause(job: &Job, activity: &JobActivity, has_rivals: bool) -> Limit {
     let first = job.pipeline.input_stage();
     match activity.waits_for {
         _ if activity.able_workers == 0 => Limit::NoWorkers,
@@ -30,7 +30,7 @@ pub(crate) fn other_cause(job: &Job, activity: &JobActivity, are_others_running:
         Some(reason) => limit_of_wait(reason),
         None if activity.tasks_left_to_notaries > 0 => Limit::WorkersDisks,
         None if activity.outage.is_some() || activity.able_notaries == 0 => Limit::Outage,
-        None if are_others_running => Limit::OtherJobs,
+        None if has_rivals => Limit::OtherJobs,
         None if job.counts(first).committed < job.pipeline.stage(first).tasks => Limit::FirstStage,
         None => Limit::FewTasks,
     }
@@ -110,4 +110,22 @@ fn judge(from_s: u64, to_s: u64, busy: Busy, otherwise: Limit) -> Period {
         otherwise
     };
     Period { from_s, to_s, limit, description: limit.describe().into(), utilization }
+}
+
+#[test]
+fn a_profile_names_the_busy_resource_or_else_the_cause_and_admits_what_it_has_not_seen() {
+    let (mut usages, mut busy) = (Vec::new(), Busy::default());
+    // It waits for its turn, fills the uplinks, is not watched during an election, and ends with a few tasks.
+    for at_s in (1..=120).chain(141..=160) {
+        busy.watched += std::time::Duration::from_secs(1);
+        busy.add(Resource::WorkerUplinks, if (41..=120).contains(&at_s) { 0.875 } else { 0.0 });
+        busy.add(Resource::WorkerCores, 0.125);
+        usages.push(Usage { at_s, busy, otherwise: if at_s <= 40 { Limit::Turn } else { Limit::FewTasks } });
+    }
+    let found: Vec<_> = periods(&usages, 160).iter().map(|it| (it.to_s, it.limit)).collect();
+    let expected =
+        [(40, Limit::Turn), (120, Limit::WorkerUplinks), (141, Limit::Unmeasured), (160, Limit::FewTasks)];
+    assert_eq!(found, expected);
+    let Roofline { resource, seconds, time_vs_roofline, .. } = roofline(busy).unwrap();
+    assert_eq!((resource, seconds, time_vs_roofline), (Limit::WorkerUplinks, 70.0, 2.0));
 }

@@ -2,7 +2,10 @@
 //!
 //! Each coordinator keeps its own, in memory. So a timeline survives a change of leader, and after a restart it begins anew.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use assay_api::{JobProfile, ProfileQuery};
 use assay_dataflow::JobId;
@@ -50,7 +53,10 @@ impl Timelines {
     /// Adds the leader's latest figures. Call it at least once a second, with the Unix time.
     pub fn record(&mut self, ledger: &Ledger, activities: &BTreeMap<JobId, JobActivity>, now: u64) {
         let is_running = |it: &JobActivity| it.stages.iter().any(|stage| stage.running > 0);
-        let running_jobs = activities.values().filter(|it| is_running(it)).count();
+        let running =
+            activities.iter().filter(|(_, it)| is_running(it)).filter_map(|(&id, _)| ledger.running_job(id));
+        let first_running = running.clone().map(|job| job.number).min();
+        let owners: BTreeSet<_> = running.map(Job::owner_name).collect();
         for (&id, activity) in activities {
             // Time is counted from the acknowledgement, so points from before it would hide those after it.
             let job = ledger.running_job(id).filter(|job| !job.is_open());
@@ -61,8 +67,10 @@ impl Timelines {
             let is_same_leader = forecast.busy.watched >= before.watched;
             timeline.usage.busy += if is_same_leader { forecast.busy - before } else { forecast.busy };
             timeline.usage.at_s = timeline.usage.at_s.max(at_s);
-            timeline.usage.otherwise =
-                limits::other_cause(job, activity, running_jobs > usize::from(is_running(activity)));
+            // Its submitter's later jobs use only what it leaves idle.
+            let has_rivals = first_running.is_some_and(|first| first < job.number)
+                || owners.iter().any(|&owner| owner != job.owner_name());
+            timeline.usage.otherwise = limits::other_cause(job, activity, has_rivals);
             let running = activity.stages.iter().map(|stage| stage.running).collect();
             timeline.add(Point(at_s, forecast.bytes_moved, running, timeline.usage));
         }

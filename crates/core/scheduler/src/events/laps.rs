@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use assay_ledger::Job;
 use assay_protocol::{AttemptId, AttemptKind};
 
 use crate::{
+    policy::seals,
     state::{AttemptState, SlotPool, State},
     stopwatch::{Lap, Stopwatch},
 };
@@ -13,7 +15,7 @@ use crate::{
 const LAPS_MAX: usize = 1 << 16;
 
 /// Notes an attempt whose outcome the ledger has taken.
-pub(super) fn note_outcome(state: &mut State, attempt: AttemptId) {
+pub(super) fn note_outcome(state: &mut State, running: &Job, attempt: AttemptId) {
     let &AttemptState { job, task, kind, pool, started, spent, root, .. } = &state.attempts[&attempt];
     let now = state.now;
     let fetching = spent.fetching.min(now - started);
@@ -33,18 +35,22 @@ pub(super) fn note_outcome(state: &mut State, attempt: AttemptId) {
         let stage = soft.stage_mut(task.stage);
         stage.computed = (stage.computed.0 + computing, stage.computed.1 + 1);
     }
-    let stopwatch = &mut soft.task_mut(task).stopwatch;
-    let lap = match *stopwatch {
-        Stopwatch::Running(since) if is_run => ran(since),
-        // An earlier leader began it.
-        Stopwatch::Stopped if is_run && root.is_none() => ran(started),
-        Stopwatch::Checking(since) if is_check => Lap::Checked { sealing_ms: millis(now - since) },
-        _ => return,
-    };
-    if matches!(lap, Lap::Ran { .. }) {
-        *stopwatch = Stopwatch::Checking(now);
-    }
-    if state.laps.len() < LAPS_MAX {
-        state.laps.push((job, task, lap));
+    // A joint seal checks its task's consumers too.
+    let members = (kind == AttemptKind::Seal).then(|| seals::outputs_read(running, task, kind));
+    for task in members.into_iter().flatten().filter(|&member| member != task).chain([task]) {
+        let stopwatch = &mut state.task_mut(job, task).stopwatch;
+        let lap = match *stopwatch {
+            Stopwatch::Running(since) if is_run => ran(since),
+            // An earlier leader began it.
+            Stopwatch::Stopped if is_run && root.is_none() => ran(started),
+            Stopwatch::Checking(since) if is_check => Lap::Checked { sealing_ms: millis(now - since) },
+            _ => continue,
+        };
+        if matches!(lap, Lap::Ran { .. }) {
+            *stopwatch = Stopwatch::Checking(now);
+        }
+        if state.laps.len() < LAPS_MAX {
+            state.laps.push((job, task, lap));
+        }
     }
 }

@@ -4,7 +4,10 @@ use std::{fs, process::Command, thread};
 
 use assay_api::{JobStatus, SignedReceipt};
 use assay_commitment::SecretKey;
-use assay_lab::{Cluster, Role, RunToEnd, waiting::block_on};
+use assay_lab::{
+    Cluster, Role, RunToEnd,
+    waiting::{block_on, until},
+};
 
 use crate::{Reads, assay, cluster, fetch};
 
@@ -27,6 +30,25 @@ fn refusal(command: &mut Command) -> String {
 
 fn jobs(cluster: &Cluster) -> Vec<JobStatus> {
     assay_at(cluster, "job list --json").json().unwrap()
+}
+
+#[test]
+fn a_profile_blames_slow_uplinks_and_has_every_tasks_times_after_the_leader_is_lost() {
+    let (mut cluster, reads) = (cluster("--workers 4 --link 8/0.8"), Reads::new("20M", 1));
+    let job = reads.submit(&cluster, "--mappers 8 --reducers 8");
+    let tasks = reads.expect_result(&cluster, job).progress.tasks;
+    let profile = |cluster: &Cluster| -> assay_api::JobProfile {
+        serde_json::from_str(&says(cluster, &format!("job profile {job} --tasks --json"))).unwrap()
+    };
+    let is_whole = || Ok((profile(&cluster).tasks.len() as u64 == tasks).then_some(()));
+    until("the last task's times", std::time::Duration::from_secs(300), is_whole).unwrap();
+    cluster.kill(&cluster.leader().unwrap());
+
+    let profile = profile(&cluster);
+    assert_eq!(profile.tasks.len() as u64, tasks);
+    assert_eq!(profile.roofline.unwrap().resource, assay_api::Limit::WorkerUplinks);
+    let [reducers, graph] = [1, 2].map(|stage| profile.stages[stage].mean);
+    assert!(reducers.fetching_s > reducers.computing_s && reducers.sealing_s > 0.0 && graph.sealing_s > 0.0);
 }
 
 #[test]
