@@ -30,12 +30,15 @@ pub struct Options {
     /// How many newcomers there are for each place
     #[arg(long, default_value_t = 10)]
     times: usize,
+    /// How many of them come each second
+    #[arg(long, default_value_t = 5000)]
+    per_second: u32,
     /// How many jobs are timed before the surge, and how many from its start on
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     jobs: u32,
 }
 
-pub fn run(assay: &Assay, seed: u64, &Options { room, times, jobs }: &Options) -> Result<Value> {
+pub fn run(assay: &Assay, seed: u64, &Options { room, times, per_second, jobs }: &Options) -> Result<Value> {
     let workers = COORDINATORS * room as usize - NOTARIES;
     let (widths, workload) = swarm::job_for(assay, workers as u32, &Widths::default(), seed)?;
     let cores = allowed()?;
@@ -49,16 +52,19 @@ pub fn run(assay: &Assay, seed: u64, &Options { room, times, jobs }: &Options) -
     let mut newcomers = Swarm::with_room_for(&mut cluster, times * workers, workers, ATTEMPTS_AT_ONCE)?;
     allow(of_grid)?;
 
-    let mut leg = |mut arrivals: usize| -> Result<(bool, Value)> {
+    let mut leg = |arrivals: usize| -> Result<(bool, Value)> {
+        let (leg_began, mut arrived) = (Instant::now(), 0);
         let mut job = || {
             let (put_off_before, began) = (put_off(&cluster)?, Instant::now());
             let timed = Timed::quietly(&mut cluster, &workload.reads, &widths, |cluster, _| {
-                let now = arrivals.min(ARRIVALS_AT_ONCE);
-                arrivals -= now;
+                let due = (leg_began.elapsed().as_secs_f64() * f64::from(per_second)) as usize;
+                let now = (due.min(arrivals) - arrived).min(ARRIVALS_AT_ONCE);
+                arrived += now;
                 if now > 0 { newcomers.add(cluster, &vec![None; now]) } else { Ok(()) }
             })?;
             let figures = json!({
                 "seconds": timed.seconds,
+                "arrived": arrived,
                 "coordinator_cpu_seconds": timed.cpu.coordinators,
                 "put_off_per_s": (put_off(&cluster)? - put_off_before) / began.elapsed().as_secs_f64(),
             });
