@@ -4,7 +4,7 @@
   a grid could accept only 3 million tasks. The benchmark for idle fleets had stopped working, and no test had noticed.
 - **Decision.** The leader's cost follows the work, and not the fleet or the queue. It keeps the fleet's figures as workers change, and visits only the busy. A job that waits has no state for
   its tasks. A new leader begins with the unproven ones. A full grid gives each newcomer its own time to return.
-- **Result.** See [the figures](#figures).
+- **Result.** A tiny job among 100,000 workers takes 0.29 s, and that failover 2.6 s, with 10 million tasks queued in 3 GB. **A surge slows jobs while it arrives, and a swarm of 100,000 has not finished.** See [the figures](#figures).
 - **Status.** Current. The code is `state/census`, `state/task_room` and `state/takeover` in the scheduler, and `gateway/capacity` in the coordinator.
 
 ## Idle workers
@@ -26,7 +26,7 @@ A job's end now goes to the notaries, and to the workers that were given any of 
 But a worker already drops, at each inventory, all that belongs to jobs which it does not list. Its idle connections time out.
 
 These still visit the whole fleet: the first job of a program (two rankings outlive their jobs), the note of accounts for the next leader (every 100 s at this size), a draw of auditors that meets accounts without the
-job's program, and a placement that no worker suits. We left the draw alone because results rest on it.
+job's program, and a placement that no worker suits. We left the draw alone because results rest on it. Each gateway also checks once a second that its sessions are still admitted.
 
 ## Queued tasks
 
@@ -60,3 +60,37 @@ A worker whose account was at work just before is not put in that line. Otherwis
 Our first benchmark made coordinators small by giving them 128 open files. The newcomers' handshakes then took every file, and the API stopped answering. A deployed coordinator keeps 4,096 back, so the lab now limits the sessions themselves.
 
 ## Figures
+
+Commit 4d78032f, as a release build on one quiet machine of 32 cores and 128 GB. **Each figure is one run, and none was run in turn with the old code.** The earlier figures are the independent check's, on four to six busy cores,
+so part of each gain is the machine, and we do not know what each change gains by itself. A process there may open 20,000 files, so 100,000 workers need seven coordinators, which shared six cores.
+
+| `idle --workers 100000 --coordinators 7 --watch 15` | Before, with 60,000 | Now | Aim |
+|---|---|---|---|
+| A job of 1 Mbase, median (worst) of ten, s | 1.67 | 0.29 (0.58) | 0.5 |
+| The leader's scheduler; all of the leader, in cores | 0.15; 0.41 | 0.05; 0.42 | |
+| The leader's peak, MB | 420 | 615 | 700 |
+| From its death to a new leader; to all being back, s | 1.5; 12.2 | 3.1; 12.1 | 15 for all |
+
+The dead leader is restarted after two seconds, as its service would be. The leader had a seventh of the sessions. At 18 kB each, a third would add 340 MB, and miss the aim.
+
+`dispatch --tasks 1990000 --queued 5 --kill-leader-at 90`, on 8 of the cores: work resumed **2.6 s** after the leader's death, from 9.7. With 9.96 million tasks queued behind that job, the largest coordinator took
+**2.95 GB,** where the job alone had taken 2.87. It ran 13,300 tasks a second, the failover included.
+
+### The surge misses its aim while the newcomers arrive
+
+`surge` has 2,997 workers in, and 29,970 come at up to 5,000 a second. It ran on the other 24 cores, and shared a disk with that `dispatch`.
+
+| | Three jobs before | The first after | The second | The third |
+|---|---|---|---|---|
+| Seconds | 11.0, 12.0, 12.1 | **45.7** | **19.5** | 10.3 |
+| The coordinators' CPU-seconds | 24 to 26 | 114 | 38 | 24 |
+| Workers put off, each second | 0 | 680 | 750 | 410 |
+
+Waiting workers cost the jobs nothing. Their arrival does: a new account, and a handshake with each coordinator, which nothing puts behind the sessions' messages. The newcomers also create their folders on the disk of
+the coordinators' logs, which is the lab's doing. We have not told those causes apart.
+
+### The swarm of 100,000 did not finish
+
+`swarm --workers 100000 --coordinators 7 --legs rough --t 600` has 1.6 million tasks and a shuffle of 4,000 by 4,000. All workers were in after 91 s, and all mappers were done 60 s later. Then the workers' 20 cores were full.
+Five minutes into the job, 794 reducers had finished, 19 were proven, and 5,700 outputs had been made again. The machine's memory had gone from 15 to 122 GB, and the lab ended, presumably for want of more.
+The leader kept its term, and its scheduler was busy for 27 to 80% of the time. We did not find out what held the memory. Connections that are kept for the whole job are our first guess.
