@@ -108,6 +108,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [balance](balance.md) | Where a shuffle's time over the floor goes, moving outputs off late uplinks, and the order in which reducers are dealt. |
 | [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |
 | [inflow](inflow.md) | Notaries read only as many outputs at once as fill their link. |
+| [piece-tables](piece-tables.md) | Dividing a wide shuffle's piece tables among the notaries. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
 | [four-hundred-homes](four-hundred-homes.md) | Why 400 homes did not finish, and the trials of starvation and of a worker's memory. |
