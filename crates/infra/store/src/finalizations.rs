@@ -62,6 +62,7 @@ impl Volume {
         if !self.finalizations(record.job).await?.contains(&record) {
             let bytes = postcard::to_stdvec(&record).expect("a record has a fixed shape");
             self.objects.put(&path(&record), bytes.into()).await?;
+            self.checklist.forget(record.job);
         }
         Ok(())
     }

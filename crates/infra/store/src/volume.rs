@@ -475,14 +475,18 @@ impl Volume {
             self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
         while let Some(deletion) = deletions.next().await {
             match deletion {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => self.checklist.forget(job),
                 Err(error) => return Err(error.into()),
             }
         }
         if let Some(packs) = &self.packs {
             let names = packs.names(job, kind).await?.into_iter().map(|name| name.hash);
-            let garbage = names.filter(|&name| !keep(kind.key(job, name))).collect();
+            let garbage: BTreeSet<_> = names.filter(|&name| !keep(kind.key(job, name))).collect();
+            let is_changed = !garbage.is_empty();
             packs.remove(job, kind, garbage, self.reserve.clone()).await?;
+            if is_changed {
+                self.checklist.forget(job);
+            }
         }
         Ok(())
     }
