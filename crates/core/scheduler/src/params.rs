@@ -133,6 +133,8 @@ pub const TIMING_LIFETIME: Duration = seconds(24 * 3600);
 pub const TIMED_RATE_SMOOTHING: f64 = 0.06;
 /// Readers' reports raise a record to at most this many times its timing.
 pub const TIMING_TOLERANCE: f64 = 2.0;
+/// A line whose timing is over this many times its record is not what holds its readers back.
+pub const UNDERUSED_BY: f64 = 4.0;
 /// However fast its line is, a worker's share of a stage is at most this many times the median worker's. So 2% of the
 /// workers get at most 6%, and a log-normal fleet loses 1% of its capacity.
 pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;

@@ -47,8 +47,9 @@ pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
     let reducers = pass.reducers.among(reducer_count(job, mappers));
     if is_being_sized(state, job, mappers) {
         let Widths { most, best } = widths(state, job, mappers)?;
-        // The lines' rates move, so they cut a shuffle only once.
-        let is_too_wide = reducers.len() as f64 > if pass.is_partial() { most } else { best };
+        // The lines' rates move, so they cut a shuffle only once, and only before it has begun to flow.
+        let heeds_lines = !pass.is_partial() && job.counts(job.pipeline.shuffled_to(mappers)?).committed == 0;
+        let is_too_wide = reducers.len() as f64 > if heeds_lines { best } else { most };
         return is_too_wide.then(|| plan(state, job, mappers, best * PASS_FILL))?;
     }
     if !pass.is_partial() || reducers.into_iter().any(|index| is_unfinished(state, job, mappers, index)) {
@@ -173,7 +174,8 @@ fn widths(state: &State, job: &Job, mappers: u8) -> Option<Widths> {
     let pieces = f64::from(job.expected_tasks(mappers)) * f64::from(reducer_count(job, mappers));
     let width = |bytes: f64| (bytes - pieces * size_of::<PieceRef>() as f64).max(bytes / 2.0) / reducer_bytes;
     let (most, least) = (width(full_bytes), width_min(state, job, mappers));
-    (most >= least).then(|| Widths { most, best: width(best_bytes).max(least / PASS_FILL).min(most) })
+    let best = if state.throughput.fleet().are_the_limit { width(best_bytes) } else { most };
+    (most >= least).then(|| Widths { most, best: best.max(least / PASS_FILL).min(most) })
 }
 
 /// No narrower pass is worth its mappers' time. They would make the job many times as long, and longer than it would take the

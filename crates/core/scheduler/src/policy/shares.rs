@@ -24,6 +24,7 @@ use crate::{
 pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
     let send_s = estimate::output_bytes(state, job, stage) as f64 / state.throughput.fleet().typical_rate;
     (job.feeds_a_shuffle(stage) || job.pipeline.shuffled_from(stage).is_some())
+        && state.throughput.fleet().are_the_limit
         && send_s * estimate::rounds(state, job, stage) > state.rate_window().as_secs_f64()
         && send_s > estimate::compute_s(state, job, stage)
 }

@@ -22,6 +22,8 @@ pub(crate) struct Census {
     /// The uplinks of those in good standing that have one, and of those that readers have seen.
     pub measured_rates: Quantiles,
     pub seen_rates: Quantiles,
+    /// How many of those deliver far less than their lines were timed at.
+    pub underused: u32,
     /// A whole number, so that taking a worker out undoes putting it in.
     total_rate: u128,
     /// The same as far as shares of a job can use it, for all and for those that have a record.
@@ -53,6 +55,7 @@ pub(super) struct CensusEntry {
     share_rate: f64,
     is_measured: bool,
     is_seen_by_readers: bool,
+    is_underused: bool,
 }
 
 impl CensusEntry {
@@ -69,6 +72,7 @@ impl CensusEntry {
             share_rate: runner.uplink.share_rate(),
             is_measured: runner.uplink.record().is_some(),
             is_seen_by_readers: runner.uplink.is_seen_by_readers(),
+            is_underused: runner.uplink.is_underused(),
         })
     }
 }
@@ -138,6 +142,7 @@ impl Census {
         self.disks.count(worker.disk_bytes as f64, sign);
         if worker.is_measured && !worker.is_on_probation {
             self.measured_rates.count(worker.rate, sign);
+            add(&mut self.underused, worker.is_underused);
         }
         if worker.is_seen_by_readers && !worker.is_on_probation {
             self.seen_rates.count(worker.rate, sign);

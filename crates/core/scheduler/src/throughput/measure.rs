@@ -117,6 +117,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         }
         let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
         let claimed = demand.claimed();
+        let is_held_back = is_held_back || demand.is_yet_to_be_asked_for(outsized::may_be_announced(job, id));
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
         let task = state.task(job.id, id);
@@ -252,5 +253,6 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
         typical_load_s: middle.map_or(0.0, |middle| *loads.select_nth_unstable_by(middle, f64::total_cmp).1),
         idle: (at_rest + working().filter(|it| estimate::is_idle(state, it) && !is_copying(it)).count())
             as u32,
+        are_the_limit: 2 * census.underused as usize <= census.measured_rates.len(),
     }
 }

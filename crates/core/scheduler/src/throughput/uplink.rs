@@ -5,7 +5,10 @@ use std::time::Duration;
 use assay_ledger::UnixTime;
 
 use crate::{
-    params::{INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UPLINK_ASSUMED},
+    params::{
+        INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UNDERUSED_BY,
+        UPLINK_ASSUMED,
+    },
     state::RateMeter,
 };
 
@@ -60,6 +63,11 @@ impl UplinkEstimate {
 
     pub fn is_seen_by_readers(&self) -> bool {
         self.is_seen_by_readers
+    }
+
+    /// Whether its readers get far less than a notary did.
+    pub fn is_underused(&self) -> bool {
+        self.timed_rate().is_some_and(|timed| self.rate * UNDERUSED_BY < timed)
     }
 
     /// Whether it has nothing to send, and no measurement is under way.
@@ -132,6 +140,9 @@ pub(crate) struct FleetUplinks {
     pub typical_load_s: f64,
     /// How many workers have an idle uplink, and are not making a copy that will fill it.
     pub idle: u32,
+    /// False if most lines deliver far less than they were timed at. Cores, disks or downlinks are the limit then, and the
+    /// records say nothing about where work should go.
+    pub are_the_limit: bool,
 }
 
 impl FleetUplinks {
@@ -155,6 +166,7 @@ impl Default for FleetUplinks {
             unsent_s: 0.0,
             typical_load_s: 0.0,
             idle: 0,
+            are_the_limit: true,
         }
     }
 }

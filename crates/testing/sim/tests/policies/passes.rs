@@ -155,3 +155,18 @@ fn an_auditor_who_never_answers_holds_up_no_pass() {
         assert_eq!(grid.totals().rescues, 0);
     }
 }
+
+#[test]
+fn a_shuffle_that_fits_is_not_cut_because_its_readers_are_slower_than_the_lines() {
+    let mut grid = grid(0);
+    for down_mbit in [1.0, 1.5, 2.0, 3.0] {
+        add(&mut grid, 2, MachineModel { up_mbit: 400.0, down_mbit, ..disks_of(210) });
+    }
+    let job = grid.open_upload(JobModel { parts: 320, ..job(2e9, 320, 80) });
+    for part in 0..320 {
+        grid.save_parts(job, part..part + 1);
+        grid.run_for(MINUTE / 60);
+    }
+    grid.acknowledge(job);
+    assert_eq!(passes_until_end(&mut grid, job), []);
+}
