@@ -131,11 +131,14 @@ impl Ledger {
             Ok(kept) => kept.job,
             Err(refusal) => return Outcome::Refused(refusal),
         };
-        if let Some((_, user)) = self.pins().find(|&(pinned, _)| pinned == job) {
-            return Outcome::Refused(match self.closed_input(user) {
-                Some(whole) if !self.running.contains(&user) => Refusal::DatasetIncluded(whole.name),
-                _ => Refusal::DatasetInUse(user),
-            });
+        let refusal = |(_, user)| match self.closed_input(user) {
+            Some(whole) if !self.running.contains(&user) => Refusal::DatasetIncluded(whole.name),
+            _ => Refusal::DatasetInUse(user),
+        };
+        // A dataset is named before a job, since no wait removes it.
+        let refusals = self.pins().filter(|&(pinned, _)| pinned == job).map(refusal);
+        if let Some(refusal) = refusals.min_by_key(|it| matches!(it, Refusal::DatasetInUse(_))) {
+            return Outcome::Refused(refusal);
         }
         self.drop_kept_input(job);
         changes.push(Change::Job(job));
