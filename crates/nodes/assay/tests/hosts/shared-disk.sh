@@ -33,7 +33,7 @@ say "an upload that is too large is refused, and leaves the ledger its room"
 leave_free 28
 assay lab reads --bases 200M --seed 1 --out large.fa >/dev/null 2>&1
 ! timeout 120 assay job submit large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
-grep -q "disk is full" refusal || fail "$(cat refusal)"
+grep -q "too full: it lacks" refusal || fail "$(cat refusal)"
 for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
 expect_result "$first" first.fa
 
