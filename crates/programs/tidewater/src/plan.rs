@@ -63,9 +63,10 @@ const JOINT_GRAPH_TASKS_MAX: u32 = 512;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
-/// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 36,
-/// and from 2 to 1,920 each is at most 1.5 times the one before.
-const PIPE_REDUCERS: u32 = 3_840;
+/// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 32,
+/// and from 2 to 960 each is at most 1.5 times the one before. A part's tallies take 40 bytes for each, which is a third of the
+/// smallest part, so only a fleet that could use more gets twice as many.
+const PIPE_REDUCERS: u32 = 1_920;
 /// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
 const PIPE_MAPPERS_MIN: u32 = 16;
 
@@ -102,6 +103,12 @@ pub struct FleetSize {
 }
 
 impl FleetSize {
+    /// How many reducers a pipe's reads are tallied for.
+    fn pipe_reducers(self) -> u32 {
+        let usable = u64::from(self.workers.max(self.cores)) * TASKS_PER_SLOT.end();
+        if usable > PIPE_REDUCERS.into() { 2 * PIPE_REDUCERS } else { PIPE_REDUCERS }
+    }
+
     /// How many tasks must share so many bases, for each to fit a volunteer's disk.
     fn tasks_for(self, bases: u64, disk_per_base: u64) -> u64 {
         bases.div_ceil((self.disk_bytes.unwrap_or(DISK_BYTES_ASSUMED) / disk_per_base).max(1))
@@ -180,7 +187,7 @@ pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -
     let for_fleet =
         (u64::from(fleet.workers.max(fleet.cores)) * TASKS_PER_SLOT.end()).min(SHUFFLE_WIDTH_MAX) as u32;
     let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
-    let reducers = overrides.reducers.or(Some(PIPE_REDUCERS));
+    let reducers = overrides.reducers.or(Some(fleet.pipe_reducers()));
     draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline
 }
 
@@ -188,7 +195,7 @@ pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -
 pub fn draft_for_declared(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> Pipeline {
     let wanted = draft(params, bases, fleet, overrides).pipeline;
     let mappers = overrides.mappers.or(Some(wanted.stage(COUNT).tasks.max(PIPE_MAPPERS_MIN)));
-    let reducers = overrides.reducers.or(Some(wanted.stage(SHUFFLE).tasks.max(PIPE_REDUCERS)));
+    let reducers = overrides.reducers.or(Some(wanted.stage(SHUFFLE).tasks.max(fleet.pipe_reducers())));
     draft_for_pipes(params, fleet, Overrides { mappers, reducers, ..overrides })
 }
 
