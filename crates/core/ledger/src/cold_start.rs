@@ -21,8 +21,6 @@ pub(crate) struct ColdStarts {
 enum Latest {
     #[default]
     None,
-    /// What a snapshot of format 3 may have in this place. It means the same as `None`.
-    Format3Mark(u64, u64, u64),
     Unconfirmed {
         /// The log's first term after it.
         term: u64,
@@ -32,6 +30,12 @@ enum Latest {
     Confirmed {
         term: u64,
     },
+}
+
+impl From<crate::format_3_pause::Setbacks> for ColdStarts {
+    fn from(setbacks: crate::format_3_pause::Setbacks) -> Self {
+        Self { format_3_pause: setbacks.into(), latest: Latest::None }
+    }
 }
 
 impl Ledger {
@@ -48,7 +52,7 @@ impl Ledger {
 
     fn cold_start_term(&self) -> u64 {
         match self.cold_starts.latest {
-            Latest::None | Latest::Format3Mark(..) => 0,
+            Latest::None => 0,
             Latest::Unconfirmed { term, .. } | Latest::Confirmed { term } => term,
         }
     }

@@ -14,6 +14,28 @@ pub(crate) struct Pause {
     pub is_on: bool,
 }
 
+/// The pause as a snapshot of format 3 has it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Setbacks {
+    epoch: u64,
+    count: u64,
+    is_retention_paused: bool,
+    retention_mark: Option<RetentionMark>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RetentionMark {
+    setbacks: u64,
+    edits: u64,
+    edit_mark: u64,
+}
+
+impl From<Setbacks> for Pause {
+    fn from(Setbacks { epoch, count, is_retention_paused, .. }: Setbacks) -> Self {
+        Self { epoch, count, is_on: is_retention_paused }
+    }
+}
+
 impl Ledger {
     pub(crate) fn replay_went_back(&mut self, epoch: u64, nonce: u64) -> Outcome {
         let pause = &mut self.cold_starts.format_3_pause;

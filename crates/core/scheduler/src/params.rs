@@ -202,6 +202,8 @@ pub const DOWNLINK_WIDTH: u64 = 4;
 
 /// A pass is planned to take this share of the room for it. The rest is for pieces that are uneven, and outputs that await a seal.
 pub const PASS_FILL: f64 = 0.8;
+/// A shuffle that fits is cut for the lines' sake only until one in this many of its mappers has run.
+pub const PASS_CUT_BY_ONE_IN: u32 = 4;
 /// Running the mappers again may make a job this many times as long, before notaries take the tasks that do not fit.
 pub const PASSES_SLOWDOWN_MAX: f64 = 4.0;
 /// A full disk halves a pass only if that takes more than one part in this many of it.

@@ -295,7 +295,7 @@ async fn only_a_coordinators_key_opens_the_routes_for_coordinators_whatever_head
         }
     };
     for (method, path, for_a_coordinator) in
-        [("POST", "/raft/3", 400), ("POST", "/raft", 426), ("GET", link::PATH, 101)]
+        [("POST", "/raft/4", 400), ("POST", "/raft/3", 426), ("POST", "/raft", 426), ("GET", link::PATH, 101)]
     {
         for key in [&worker.key, &grid.notary] {
             assert_eq!(status(key, &raft_port, method, path).await, 403);

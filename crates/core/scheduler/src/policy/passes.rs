@@ -14,8 +14,8 @@ use assay_protocol::{AttemptKind, PieceRange};
 use super::estimate;
 use crate::{
     params::{
-        AMPLE_ROOM_FACTOR, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX, PLANNED_AMONG_MIN,
-        SAMPLES_TRUSTED,
+        AMPLE_ROOM_FACTOR, PASS_CUT_BY_ONE_IN, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
+        PLANNED_AMONG_MIN, SAMPLES_TRUSTED,
     },
     state::{AttemptState, RunnerState, SlotPool, State},
 };
@@ -47,8 +47,10 @@ pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
     let reducers = pass.reducers.among(reducer_count(job, mappers));
     if is_being_sized(state, job, mappers) {
         let Widths { most, best } = widths(state, job, mappers)?;
-        // The lines' rates move, so they cut a shuffle only once, and only before it has begun to flow.
-        let heeds_lines = !pass.is_partial() && job.counts(job.pipeline.shuffled_to(mappers)?).committed == 0;
+        // The lines' rates move, so they cut a shuffle only once, and only while that throws little away.
+        let is_early =
+            job.counts(mappers).committed <= job.expected_tasks(mappers).div_ceil(PASS_CUT_BY_ONE_IN);
+        let heeds_lines = !pass.is_partial() && is_early;
         let is_too_wide = reducers.len() as f64 > if heeds_lines { best } else { most };
         return is_too_wide.then(|| plan(state, job, mappers, best * PASS_FILL))?;
     }
