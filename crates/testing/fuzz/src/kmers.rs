@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Pipeline, TaskId};
+use assay_dataflow::{Extra, Pipeline, ProofMethod, TaskId};
 use assay_program::{CutOptions, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
 use assay_tidewater::{
     Export, Machine, Merge, MergeRule, Params, export, export_matrix,
@@ -39,6 +39,10 @@ pub const PART: FuzzTarget = FuzzTarget {
         assert!(tally.has_same_runs(implied), "an honest mapper fails its spot check");
         assert!(output[0].len() as u64 <= job.seal().input_bytes_max(REDUCER, implied));
         job.assert_is_proven(&job.run(REDUCER, &output[0]).unwrap(), Some(implied));
+        assert!(
+            job.tally_jointly(&job.run_jointly(&output[0])) == Some(implied),
+            "an honest joint seal breaks"
+        );
         true
     },
 };
@@ -84,6 +88,22 @@ pub const SHARD: FuzzTarget = FuzzTarget {
     },
 };
 
+/// A graph task's digest, shard and witness, under a joint seal. A witness has many spellings, but only the honest digest and
+/// shard may have the input's tally.
+pub const JOINT: FuzzTarget = FuzzTarget {
+    name: "kmer-joint",
+    seeds: || seeds(|job| join(&job.run_jointly(&job.honest[0][0]))),
+    run: |input| {
+        let (job, bytes) = SmallJob::choose(input);
+        let mut output = split(bytes);
+        let rest = output.remove(1);
+        output.extend(split(&rest));
+        let tally = job.tally_jointly(&output);
+        assert!(tally != job.tally_part(&job.part) || output[..2] == job.honest[2], "the tally");
+        tally.is_some()
+    },
+};
+
 /// A digest, as a summarize task reads it before it is sealed.
 pub const DIGEST: FuzzTarget = FuzzTarget {
     name: "kmer-digest",
@@ -123,8 +143,11 @@ type Pieces = Vec<Vec<u8>>;
 /// A small job, and what an honest run of it gives.
 pub struct SmallJob {
     k: usize,
+    /// It seals the table and the shard apart, as jobs of unusual widths do.
     pipeline: Pipeline,
     pub program: Arc<dyn Program>,
+    /// The same job with one seal for both.
+    joint: Arc<dyn Program>,
     part: Vec<u8>,
     /// The output of each stage's one task.
     honest: Vec<Pieces>,
@@ -141,12 +164,16 @@ impl SmallJob {
         let widths = Overrides { mappers: Some(1), reducers: Some(1), graph_tasks: Some(1) };
         let draft = plan::draft(Params::new(k, min_count).unwrap(), 0, FleetSize::default(), widths);
         // So large a part that no input of the fuzzer's exceeds the job's limits.
-        let pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
+        let mut pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
+        let joint = assay_tidewater::load(&pipeline).unwrap();
+        pipeline.stages[1].extras.push(Extra::Witness);
+        pipeline.stages[2].extras.retain(|extra| *extra != Extra::Witness);
+        pipeline.stages[2].proof_method = ProofMethod::Seal;
         let program = assay_tidewater::load(&pipeline).unwrap();
         let files = [InputFile::in_memory("reads", &reads)];
         let part =
             collect_parts(|emit| program.cut(&files, &CutOptions::new(1 << 20), emit)).unwrap().concat();
-        let mut job = Self { k: k as usize, pipeline, program, part, honest: Vec::new() };
+        let mut job = Self { k: k as usize, pipeline, program, joint, part, honest: Vec::new() };
         for task in [MAPPER, REDUCER, GRAPH, SUMMARY] {
             let output = job.run(task, job.honest.last().map_or(&job.part, |output| &output[0]));
             job.honest.push(output.unwrap());
@@ -173,6 +200,21 @@ impl SmallJob {
         });
         assert!(roomy == cramped, "two runs of {task:?} differ");
         roomy
+    }
+
+    /// What an honest reducer and graph task make of a mapper's piece, for a joint seal.
+    fn run_jointly(&self, mapped: &[u8]) -> Pieces {
+        let run = |task, input: &[u8], pieces| {
+            let mut output: Pieces = vec![Vec::new(); pieces];
+            self.joint.run(task, &[piece(input)], &mut output, &workspace(MEMORY_BYTES)).unwrap();
+            output
+        };
+        run(GRAPH, &run(REDUCER, mapped, 1)[0], 3)
+    }
+
+    fn tally_jointly(&self, output: &Pieces) -> Option<Tally> {
+        let seal = self.joint.seal().unwrap();
+        unless_rejected(seal.tally_jointly(&tally_key(), REDUCER, &pieces(output), &workspace(MEMORY_BYTES)))
     }
 
     fn seal(&self) -> &dyn Seal {
@@ -235,11 +277,11 @@ fn seeds(of_job: fn(&SmallJob) -> Vec<u8>) -> Vec<Vec<u8>> {
     (0..).zip(&*JOBS).map(|(choice, job)| [vec![choice], of_job(job)].concat()).collect()
 }
 
-/// Stands between the two pieces of an input. Unlike a length, it lets the fuzzer insert bytes into the first.
+/// Stands between the pieces of an input. Unlike a length, it lets the fuzzer insert bytes into the first.
 const SEPARATOR: &[u8; 4] = b"\xfe--\xfe";
 
-fn join(two: &Pieces) -> Vec<u8> {
-    two.join(&SEPARATOR[..])
+fn join(pieces: &Pieces) -> Vec<u8> {
+    pieces.join(&SEPARATOR[..])
 }
 
 fn split(bytes: &[u8]) -> Pieces {

@@ -45,6 +45,7 @@ pub const TARGETS: &[FuzzTarget] = &[
     kmers::PIECE,
     kmers::TABLE,
     kmers::SHARD,
+    kmers::JOINT,
     kmers::DIGEST,
     kmers::RESULT,
     messages::PIECE_STREAM,
