@@ -62,6 +62,7 @@ pub enum Command {
         /// The answer. Its signatures have been checked.
         answer: Box<Answer>,
         /// What its attempt was for. That affects only the job's statistics.
+        #[serde(deserialize_with = "crate::format::attempt_kind")]
         kind: AttemptKind,
     },
     /// Records what a notary found.
@@ -171,7 +172,7 @@ pub enum Command {
     /// Only in logs of format 3. Pauses retention, since the log has begun this epoch. The second number is random.
     WentBack(u64, u64),
     /// Only in logs of format 3. Pauses retention, if the ledger lacks an edit that a notary had seen. The last number is random.
-    Forgot((u64, u64, u64), u64),
+    Forgot(crate::format_3_pause::RetentionMark, u64),
     /// Voids the orders that are under way, and stops expiry until an operator [confirms](Action::Confirm) the ledger.
     ColdStart {
         /// The log's first term after it. It is random, so no two restores of one backup have the same.

@@ -10,8 +10,8 @@ mod snapshot;
 use std::sync::Arc;
 
 use assay_dataflow::JobId;
-use assay_protocol::OLDEST_WRITTEN_FORMAT;
-use serde::{Deserialize, Serialize};
+use assay_protocol::{AttemptKind, OLDEST_WRITTEN_FORMAT};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
 use crate::{
@@ -20,6 +20,36 @@ use crate::{
     load::Load,
     room::Footprint,
 };
+
+/// Reads the kind of a logged answer. Formats 2 and 3 had one more, and it counts as the copy that it was.
+pub(crate) fn attempt_kind<'de, D: Deserializer<'de>>(from: D) -> Result<AttemptKind, D::Error> {
+    #[derive(Deserialize)]
+    enum LoggedKind {
+        Produce,
+        Audit,
+        Restore,
+        Copy,
+        Adjudicate,
+        SpotCheck,
+        Seal,
+        Persist,
+        Publish,
+        Prefetch,
+        Forward,
+    }
+    Ok(match LoggedKind::deserialize(from)? {
+        LoggedKind::Produce => AttemptKind::Produce,
+        LoggedKind::Audit => AttemptKind::Audit,
+        LoggedKind::Restore => AttemptKind::Restore,
+        LoggedKind::Copy | LoggedKind::Forward => AttemptKind::Copy,
+        LoggedKind::Adjudicate => AttemptKind::Adjudicate,
+        LoggedKind::SpotCheck => AttemptKind::SpotCheck,
+        LoggedKind::Seal => AttemptKind::Seal,
+        LoggedKind::Persist => AttemptKind::Persist,
+        LoggedKind::Publish => AttemptKind::Publish,
+        LoggedKind::Prefetch => AttemptKind::Prefetch,
+    })
+}
 
 /// A version of the grid's format, as commands name it. A release that lacks a variant fails to decode it, rather than going on
 /// with a ledger that differs from the others'.

@@ -23,11 +23,15 @@ pub(crate) struct Setbacks {
     retention_mark: Option<RetentionMark>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct RetentionMark {
-    setbacks: u64,
-    edits: u64,
-    edit_mark: u64,
+/// What a store of format 3 remembered of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionMark {
+    /// How many pauses there had been.
+    pub setbacks: u64,
+    /// How many edits there had been.
+    pub edits: u64,
+    /// The mark of the last of those.
+    pub edit_mark: u64,
 }
 
 impl From<Setbacks> for Pause {
@@ -49,7 +53,7 @@ impl Ledger {
 
     pub(crate) fn replay_forgot(
         &mut self,
-        (pauses, edit_count, edit_mark): (u64, u64, u64),
+        RetentionMark { setbacks: pauses, edits: edit_count, edit_mark }: RetentionMark,
         nonce: u64,
     ) -> Outcome {
         let ours = &self.cold_starts.format_3_pause;

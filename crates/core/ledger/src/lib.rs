@@ -57,6 +57,7 @@ pub use credit::{Contribution, Contributions};
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
 pub use format::{EarlierSnapshot, Format, Snapshot, Tables};
+pub use format_3_pause::RetentionMark;
 pub use handover::{Handover, HandoverNote, NotedPass, NotedWait, RescueStep};
 pub use intake::{Submission, Terms, Upload};
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};

@@ -1,6 +1,7 @@
 //! No order to destroy outlives a cold start.
 
 use super::*;
+use assay_ledger::RetentionMark;
 
 const VOID: Outcome = Outcome::Refused(Refusal::Overtaken);
 const CONFIRM: Action = Action::Confirm { delete_older: true };
@@ -90,7 +91,9 @@ fn an_order_of_unknown_age_destroys_only_what_is_newer_than_an_unconfirmed_cold_
 
 #[test]
 fn a_pause_in_a_log_of_format_3_replays_as_it_was_applied_and_ends_with_the_confirmation() {
-    for pause in [Command::WentBack(1, 9), Command::Forgot((0, 2, 5), 9)] {
+    for pause in
+        [Command::WentBack(1, 9), Command::Forgot(RetentionMark { setbacks: 0, edits: 2, edit_mark: 5 }, 9)]
+    {
         let mut grid = Grid::new();
         grid.run(1, 0);
         grid.keep_results(DAY);

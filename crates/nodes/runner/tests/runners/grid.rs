@@ -365,11 +365,11 @@ impl Node {
         }
     }
 
-    /// The next report that is not of progress, or of pieces' sizes.
+    /// The next report that is not of progress, of pieces' sizes, or of time spent.
     pub async fn report(&mut self) -> Report {
         loop {
             match self.any_report().await {
-                Report::Progress(_) | Report::LargePieces { .. } => {}
+                Report::Progress(_) | Report::LargePieces { .. } | Report::Spent { .. } => {}
                 report => return report,
             }
         }

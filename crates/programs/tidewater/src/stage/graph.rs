@@ -42,7 +42,8 @@ pub fn run(
 ) -> Result<(), Fault> {
     let has_witness = job.witnesses() == Witnesses::OfGraphTasks;
     // Such a task reads one piece.
-    let witness = has_witness.then(|| WitnessWriter::new(job, index, &tables[0])).transpose()?;
+    let table = tables.first().filter(|_| has_witness);
+    let witness = table.map(|table| WitnessWriter::new(job, index, table)).transpose()?;
     let read = if has_witness { BlockReader::of_pairs } else { BlockReader::new };
     let mut shard =
         ShardWriter::with_witness(job.params, job.graph_buckets(index), witness, output, workspace)?;
