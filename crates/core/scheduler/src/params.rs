@@ -202,8 +202,8 @@ pub const DOWNLINK_WIDTH: u64 = 4;
 
 /// A pass is planned to take this share of the room for it. The rest is for pieces that are uneven, and outputs that await a seal.
 pub const PASS_FILL: f64 = 0.8;
-/// A shuffle that fits is cut for the lines' sake only until one in this many of its mappers has run.
-pub const PASS_CUT_BY_ONE_IN: u32 = 4;
+/// Passes count on no disk for more than this many of the median. Its size is only its worker's word, and it is behind one line.
+pub const DISK_OVER_MEDIAN_MAX: u64 = 2;
 /// Running the mappers again may make a job this many times as long, before notaries take the tasks that do not fit.
 pub const PASSES_SLOWDOWN_MAX: f64 = 4.0;
 /// A full disk halves a pass only if that takes more than one part in this many of it.
@@ -304,7 +304,7 @@ pub const IDLE_REVIEWED_PER_TICK: usize = 512;
 pub const SPARE_RANKINGS_MAX: usize = 2;
 /// A stage's quotas and passes are worked out among the first workers that have room for all of it, but at least so many.
 pub const PLANNED_AMONG_MIN: usize = 4096;
-/// With so many times its size in room, a shuffle fills not even the disks behind the fastest lines.
+/// With so many times its size in room, a shuffle needs no passes, however far off its estimate is.
 pub const AMPLE_ROOM_FACTOR: f64 = 16.0;
 /// Source updates are spaced by this much for each reader: 2,000 readers get five a second, however much happens.
 pub const UPDATE_GAP_PER_READER: Duration = Duration::from_micros(100);

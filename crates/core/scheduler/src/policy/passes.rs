@@ -14,7 +14,7 @@ use assay_protocol::{AttemptKind, PieceRange};
 use super::estimate;
 use crate::{
     params::{
-        AMPLE_ROOM_FACTOR, PASS_CUT_BY_ONE_IN, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
+        AMPLE_ROOM_FACTOR, DISK_OVER_MEDIAN_MAX, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
         PLANNED_AMONG_MIN, SAMPLES_TRUSTED,
     },
     state::{AttemptState, RunnerState, SlotPool, State},
@@ -46,20 +46,15 @@ pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
     let pass = &state.stage(job.id, mappers).pass;
     let reducers = pass.reducers.among(reducer_count(job, mappers));
     if is_being_sized(state, job, mappers) {
-        let Widths { most, best } = widths(state, job, mappers)?;
-        // The lines' rates move, so they cut a shuffle only once, and only while that throws little away.
-        let is_early =
-            job.counts(mappers).committed <= job.expected_tasks(mappers).div_ceil(PASS_CUT_BY_ONE_IN);
-        let heeds_lines = !pass.is_partial() && is_early;
-        let is_too_wide = reducers.len() as f64 > if heeds_lines { best } else { most };
-        return is_too_wide.then(|| plan(state, job, mappers, best * PASS_FILL))?;
+        let most = width_max(state, job, mappers)?;
+        return (reducers.len() as f64 > most).then(|| plan(state, job, mappers, most * PASS_FILL))?;
     }
     if !pass.is_partial() || reducers.into_iter().any(|index| is_unfinished(state, job, mappers, index)) {
         return None;
     }
     // Where the workers cannot hold a pass, the notaries have shown what fits.
     let width_so_far = f64::from(pass.reducers.end - pass.reducers.start);
-    plan(state, job, mappers, widths(state, job, mappers).map_or(width_so_far, |it| it.best * PASS_FILL))
+    plan(state, job, mappers, width_max(state, job, mappers).map_or(width_so_far, |most| most * PASS_FILL))
 }
 
 /// Whether the mappers are being run for the first time, and enough accounts have shown their size. After that, only a disk that
@@ -71,13 +66,13 @@ fn is_being_sized(state: &State, job: &Job, mappers: u8) -> bool {
         && state.takeover.accounts_missing.is_empty()
 }
 
-/// The first unfinished reducers, in a pass of at most `width_max`. The passes that are left come out about even.
-fn plan(state: &State, job: &Job, mappers: u8, width_max: f64) -> Option<PieceRange> {
+/// The first unfinished reducers, in a pass of at most `width`. The passes that are left come out about even.
+fn plan(state: &State, job: &Job, mappers: u8, width: f64) -> Option<PieceRange> {
     let mut unfinished =
         (0..reducer_count(job, mappers)).filter(|&index| is_unfinished(state, job, mappers, index));
     let start = unfinished.next()?;
     let left = unfinished.next_back().unwrap_or(start) + 1 - start;
-    let passes = left.div_ceil((width_max.round() as u32).max(1));
+    let passes = left.div_ceil((width.round() as u32).max(1));
     let next = PieceRange { start, end: start + left.div_ceil(passes) };
     Some(next).filter(|&next| next != state.stage(job.id, mappers).pass.reducers)
 }
@@ -102,82 +97,44 @@ pub(crate) fn kept_for_reader_bytes(state: &State, job: &Job, mappers: u8, worke
     reducer.disk.saturating_sub(mapper.disk - mapper.uplink)
 }
 
-/// What one worker can do for a pass.
-struct Holder {
-    /// What is left of its disk beside a running task.
-    room_bytes: f64,
-    rate: f64,
-}
-
-/// The workers that can run a mapper, or enough of a large fleet to show that it has room to spare.
-fn holders(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes: f64) -> Vec<Holder> {
+/// What is left of the disks that can run a mapper, beside a running task. Of a large fleet, only enough are counted to show
+/// that it has room to spare.
+fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes: f64) -> f64 {
     let split_bytes = estimate::input_bytes(state, job, mappers);
     let reducer_bytes = estimate::cost(state, job, TaskId::new(reducers, 0), AttemptKind::Produce).disk;
     // Auditors are drawn whatever their disks hold, and an audit that finds no room goes to a notary.
     let is_audited = matches!(job.pipeline.stage(reducers).proof_method, ProofMethod::FullAudit(_));
     let readers_bytes = reducer_bytes * if is_audited { 2 } else { 1 };
-    let holder = |worker: &RunnerState| {
-        let disk_bytes = worker.disk_bytes.saturating_sub(estimate::attached_bytes(job));
+    let credible_bytes = state.fleet.census().disks().median_bytes.saturating_mul(DISK_OVER_MEDIAN_MAX);
+    let room = |worker: &RunnerState| {
+        let disk_bytes = worker.disk_bytes.min(credible_bytes).saturating_sub(estimate::attached_bytes(job));
         let fitting = [readers_bytes, reducer_bytes].into_iter().find(|&bytes| bytes < disk_bytes);
-        let reserved = fitting.unwrap_or(0).max(split_bytes);
-        Some(Holder {
-            room_bytes: disk_bytes.checked_sub(reserved)? as f64,
-            rate: worker.uplink.share_rate(),
-        })
+        disk_bytes.checked_sub(fitting.unwrap_or(0).max(split_bytes))
     };
     let workers = state.fleet.iter().filter(|it| !it.is_notary() && !it.is_over_limit);
-    let (mut holders, mut room_bytes) = (Vec::new(), 0.0);
-    for holder in workers.filter(|it| it.can_run(&job.pipeline)).filter_map(holder) {
-        room_bytes += holder.room_bytes;
-        holders.push(holder);
-        if holders.len() >= PLANNED_AMONG_MIN && room_bytes >= AMPLE_ROOM_FACTOR * shuffle_bytes {
+    let mut total = 0.0;
+    for (counted, bytes) in (1..).zip(workers.filter(|it| it.can_run(&job.pipeline)).filter_map(room)) {
+        total += bytes as f64;
+        if counted >= PLANNED_AMONG_MIN && total >= AMPLE_ROOM_FACTOR * shuffle_bytes {
             break;
         }
     }
-    holders
+    total
 }
 
-/// How many reducers a pass may have.
-#[derive(Clone, Copy)]
-struct Widths {
-    /// With every disk full.
-    most: f64,
-    /// For the shuffle to end soonest.
-    best: f64,
-}
-
-/// The widths of pass that the fleet allows. `None` if no pass that is worth its mappers' time fits on the workers. The notaries
-/// must then run mappers anyway, and passes would have them do so again and again.
+/// How many reducers a pass may have, with every disk full. `None` if no pass that is worth its mappers' time fits on the
+/// workers. The notaries must then run mappers anyway, and passes would have them do so again and again.
 ///
-/// Once the disks behind the fast lines are full, a wider pass only loads the slow lines, and waits for them. A narrower one
-/// makes more passes, each of which sends the input and runs the mappers again. This weighs the two.
-fn widths(state: &State, job: &Job, mappers: u8) -> Option<Widths> {
+/// The lines' rates play no part. See journal/passes.md.
+fn width_max(state: &State, job: &Job, mappers: u8) -> Option<f64> {
     let reducers = job.pipeline.shuffled_to(mappers)?;
     let reducer_bytes = estimate::input_bytes(state, job, reducers).max(1) as f64;
-    let shuffle_bytes = reducer_bytes * f64::from(reducer_count(job, mappers));
-    let mut holders = holders(state, job, mappers, reducers, shuffle_bytes);
-    let pass_s = overhead_s(state, job, mappers, reducers);
-
-    // The disks fill in this order, as each line is given a longer time's worth of bytes.
-    let send_s = |holder: &Holder| holder.room_bytes / holder.rate;
-    holders.sort_by(|one, other| send_s(one).total_cmp(&send_s(other)));
-    let mut full_bytes = 0.0;
-    let mut other_rates: f64 = holders.iter().map(|holder| holder.rate).sum();
-    let time_and_size = |holder: &Holder| {
-        full_bytes += holder.room_bytes;
-        other_rates -= holder.rate;
-        let bytes = (full_bytes + other_rates.max(0.0) * send_s(holder)).max(1.0);
-        let passes = (shuffle_bytes / bytes / PASS_FILL).ceil();
-        (passes * pass_s + shuffle_bytes / bytes * send_s(holder), bytes)
-    };
-    let (_, best_bytes) = holders.iter().map(time_and_size).min_by(|one, other| one.0.total_cmp(&other.0))?;
-
+    let reducer_count = f64::from(reducer_count(job, mappers));
+    let bytes = room_bytes(state, job, mappers, reducers, reducer_bytes * reducer_count);
     // Each holder also has the names of all of a mapper's pieces.
-    let pieces = f64::from(job.expected_tasks(mappers)) * f64::from(reducer_count(job, mappers));
-    let width = |bytes: f64| (bytes - pieces * size_of::<PieceRef>() as f64).max(bytes / 2.0) / reducer_bytes;
-    let (most, least) = (width(full_bytes), width_min(state, job, mappers));
-    let best = if state.throughput.fleet().are_the_limit { width(best_bytes) } else { most };
-    (most >= least).then(|| Widths { most, best: best.max(least / PASS_FILL).min(most) })
+    let names_bytes = f64::from(job.expected_tasks(mappers)) * reducer_count * size_of::<PieceRef>() as f64;
+    let most = (bytes - names_bytes).max(bytes / 2.0) / reducer_bytes;
+    (bytes > 0.0 && most >= width_min(state, job, mappers)).then_some(most)
 }
 
 /// No narrower pass is worth its mappers' time. They would make the job many times as long, and longer than it would take the
@@ -195,13 +152,6 @@ fn width_min(state: &State, job: &Job, mappers: u8) -> f64 {
 /// The seconds for which the workers run one pass's mappers.
 fn mapping_s(state: &State, job: &Job, mappers: u8) -> f64 {
     estimate::rounds(state, job, mappers) * estimate::compute_s(state, job, mappers)
-}
-
-/// The seconds that one more pass adds: the input crosses the notaries' link, the mappers run, and the last reducer is waited for.
-fn overhead_s(state: &State, job: &Job, mappers: u8, reducers: u8) -> f64 {
-    let input_s = job.input.bytes as f64 / state.throughput.fleet().notary_rate.max(1.0);
-    let output_s = estimate::output_bytes(state, job, reducers) as f64 / estimate::fresh_uplink(state);
-    input_s.max(mapping_s(state, job, mappers)) + estimate::typical_attempt_s(state, job, reducers) + output_s
 }
 
 /// The stage of mappers, and the half of its pass, with which an attempt that has found its disk full might have had room.
@@ -222,7 +172,7 @@ pub(crate) fn halved_for(state: &State, job: &Job, failed: &AttemptState) -> Opt
     let half = reducers.len().div_ceil(2);
     // After the notaries there is nobody else to turn to.
     let is_worth_it = runner.is_notary()
-        || half as f64 >= width_min(state, job, mappers) && widths(state, job, mappers).is_some();
+        || half as f64 >= width_min(state, job, mappers) && width_max(state, job, mappers).is_some();
     if !is_in_the_way || !is_worth_it || reducers.len() < 2 {
         return None;
     }
