@@ -173,8 +173,11 @@ fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal() {
 /// Each of these has the right tally, and a digest that fits.
 #[test]
 fn a_count_cannot_be_split() {
+    // Each read has a weak branch, whose path one part of a split count can join.
+    let branch = |read: &str| format!("{}{}", if &read[4..5] == "A" { 'C' } else { 'A' }, &read[5..35]);
     let sequences = reads_of_one_bucket(4).into_iter().zip([2, 3, 4, 6]);
-    let sequences: Vec<_> = sequences.flat_map(|(read, times)| vec![read; times]).collect();
+    let sequences: Vec<_> =
+        sequences.flat_map(|(read, times)| [vec![branch(&read)], vec![read; times]].concat()).collect();
     let params = Params::new(31, 3).unwrap();
     let honest = TestJob::plan(&fasta(&sequences), params, [1, 1, 1], 1000).sealed_jointly().finished();
     // The reducer's lie is passed on by honest graph tasks.
