@@ -170,8 +170,6 @@ impl Volume {
             let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
             let _turn = self.writes.acquire().await;
             self.objects.put(&key.path(), payload).await?;
-        } else if let Some(path) = self.file(key) {
-            crate::direct::write(path, object).await?;
         } else {
             self.put_in_parts(key, object, part_bytes).await?;
         }
