@@ -17,6 +17,15 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 9. [Silence only stops new work](liveness.md), and one failure detector decides who is gone.
 10. [Run users' code as WebAssembly whose outcome is the same everywhere](sandbox.md), [floats included](wasi.md), so that two runs can be compared.
 
+## The decisions of 0.5.0
+
+1. [Every stored byte has an owner](datasets.md), and [its room is granted before it is written](grants.md), so jobs cannot deadlock.
+2. [Jobs have one order](eviction.md) on the volunteers' disks, and one that is too large runs in [passes](passes.md).
+3. [No order to destroy outlives a cold start](cold-starts.md), and [one command restores a host](incarnations.md).
+4. The shuffle [keeps its connections](kept-connections.md), [passes pieces through a notary](pass-through.md), and has [one seal for a table and its shards](joint-seal.md).
+5. Costs follow the work, and not the number of [workers](large-fleets.md) or [notaries](many-notaries.md).
+6. A result of any size can be [compacted](unitigs.md), [merged](merges.md) and [queried](lookups.md).
+
 [Our worst guesses](wrong-guesses.md) had one thing in common. Each bug that was found has a file in [`bugs/`](bugs/README.md). Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
 
 ## All decisions
@@ -66,6 +75,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
 | [eviction](eviction.md) | One order of jobs, in which a write that lacks room evicts later jobs, in place of six states and two timers. |
+| [passes](passes.md) | Running a shuffle that is larger than all the disks, and a model of the lines that failed on real machines. |
 | [room-search](room-search.md) | A finite store for the simulator, and a search for jobs that wait for each other's room. |
 | [stall-search](stall-search.md) | Letting a machine look for the next way to hold up a job, and tests that replayed a seed but could not fail. |
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
@@ -109,6 +119,10 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |
 | [inflow](inflow.md) | Notaries read only as many outputs at once as fill their link. |
 | [piece-tables](piece-tables.md) | Dividing a wide shuffle's piece tables among the notaries. |
+| [small-reducers](small-reducers.md) | Reducers that are sealed all through the shuffle. |
+| [large-inputs](large-inputs.md) | Sizing tasks by the volunteers' disks, up to 100 TB. |
+| [sites](sites.md) | Charging the copies between notaries only where they cross a link. |
+| [many-notaries](many-notaries.md) | Pings and surveys whose cost follows a notary's share. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
 | [four-hundred-homes](four-hundred-homes.md) | Why 400 homes did not finish, and the trials of starvation and of a worker's memory. |
@@ -157,6 +171,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [ordinary-days](runs/ordinary-days.md) | Queued jobs, a crowd that comes late, PCs that reboot, and one hot bucket: what each rule gained. |
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
+| [twenty-terabytes](runs/twenty-terabytes.md) | The climb towards the full-size job on real machines, and what each rung broke. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
