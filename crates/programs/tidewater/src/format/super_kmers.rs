@@ -105,6 +105,7 @@ impl SuperKmerWriter {
         Ok(())
     }
 
+    #[cfg(feature = "lab")]
     #[inline(always)]
     pub fn push(&mut self, super_kmer: SuperKmer, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
         self.push_key(super_kmer.sort_key(self.geometry), weight, sink)

@@ -79,7 +79,10 @@ impl Manifest {
 impl Node {
     /// Has a worker write its status down soon, as `assay worker status` does, but without a process for each worker.
     pub(crate) fn ask_for_status(&self) {
-        let _ = fs::write(self.dir.join("status-wanted"), "");
+        // A worker refuses a new folder that has a file in it already.
+        if fs::read_dir(&self.dir).is_ok_and(|mut entries| entries.next().is_some()) {
+            let _ = fs::write(self.dir.join("status-wanted"), "");
+        }
     }
 
     /// Some fields of the status that a worker last wrote down.
