@@ -23,7 +23,7 @@ use std::{
     },
 };
 
-use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
+use assay_commitment::{Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
 use assay_protocol::{Holding, PieceRange};
@@ -334,11 +334,12 @@ impl OutputStore {
     }
 
     /// Holds these pieces as a task's output. Blocks.
+    #[cfg(any(test, feature = "lab"))]
     pub fn put(
         &self,
         job_outputs: &JobOutputs,
         task: TaskId,
-        made_from: Option<Hash>,
+        made_from: Option<assay_commitment::Hash>,
         pieces: Vec<Piece>,
     ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
