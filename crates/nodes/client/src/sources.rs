@@ -75,7 +75,7 @@ impl Client {
         let declared_bases = declared_bases(upload.input_bytes);
         let cutting = match declared_bases {
             Some(bases) => plan::cutting_for_declared(&upload.draft, bases, pipes(&samples) * sources.len()),
-            None => plan::cutting(&upload.draft, bases(&samples), pipes(&samples), sources.len()),
+            None => plan::cutting_for_source(&upload.draft, bases(&samples), pipes(&samples), sources.len()),
         };
 
         let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);

@@ -4,7 +4,7 @@
 use assay_dataflow::{PARTS_MAX, Pipeline};
 use assay_program::{CutOptions, Growth};
 
-use super::{BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, TASK_BASES_COMFORTABLE, TASK_BASES_MIN};
+use super::{BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, SHUFFLE, TASK_BASES_COMFORTABLE, TASK_BASES_MIN};
 
 const PART_BYTES_MIN: u64 = 1 << 10;
 /// Files' parts are larger than this only if there would otherwise be too many.
@@ -19,6 +19,8 @@ const PARTS_WANTED_MAX: u64 = PARTS_MAX as u64 / 4;
 const PARTS_PER_MAPPER: u64 = 4;
 /// A long pipe's parts grow as for this many mappers. With more, those on the way up would be half of all that a job may have.
 const GROWN_FOR_MAPPERS: u64 = 3_000;
+/// A part's tallies take 40 bytes for each reducer. With this much of the part for each, they add an eighth to it.
+const SOURCE_PART_BYTES_PER_REDUCER: usize = 8 * 40;
 /// The size that a pipe's parts start at: the input of the smallest task.
 pub const PIPE_PART_BYTES_MIN: usize = (TASK_BASES_MIN / BASES_PER_BYTE) as usize;
 
@@ -49,6 +51,17 @@ pub fn cutting(draft: &Pipeline, bases: u64, pipes: usize, sources: usize) -> Cu
         Growth { one_in: parts_each(GROWN_FOR_MAPPERS, sources), bytes_max: PART_BYTES_MAX },
     ];
     CutOptions { pipe_growth, ..CutOptions::new(part_bytes.max(PIPE_PART_BYTES_MIN)) }
+}
+
+/// The same under a draft for an input of unknown size. That has the mappers and reducers of a large job, so a small source's
+/// files would be cut into parts that are hardly larger than their tallies.
+pub fn cutting_for_source(draft: &Pipeline, bases: u64, pipes: usize, sources: usize) -> CutOptions {
+    let mut options = cutting(draft, bases, pipes, sources);
+    if pipes == 0 {
+        let least = draft.stage(SHUFFLE).tasks as usize * SOURCE_PART_BYTES_PER_REDUCER;
+        options.part_bytes = options.part_bytes.max(least);
+    }
+    options
 }
 
 /// The same for one of so many `streams`, which are said to bring `bases` bases in all.

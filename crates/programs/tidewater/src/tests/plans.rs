@@ -348,6 +348,17 @@ fn pipe_parts(bytes: u64, cutting: CutOptions) -> Vec<u64> {
 }
 
 #[test]
+fn the_tallies_of_a_small_source_add_little_to_its_parts() {
+    for workers in [0, 32, 1_000] {
+        let fleet = plan::FleetSize { workers, cores: workers, lines_per_link: 500, disk_bytes: None };
+        let draft = plan::draft_for_pipes(Params::default(), fleet, plan::Overrides::default());
+        let tally_bytes = draft.stage(plan::SHUFFLE).tasks as usize * 40;
+        let part_bytes = plan::cutting_for_source(&draft, 70_000_000, 0, 2).part_bytes;
+        assert!(part_bytes >= 8 * tally_bytes, "{workers} workers: {part_bytes} bytes");
+    }
+}
+
+#[test]
 fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     let (params, free) = (Params::default(), plan::Overrides::default());
     for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
