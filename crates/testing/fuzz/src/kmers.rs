@@ -40,7 +40,7 @@ pub const PART: FuzzTarget = FuzzTarget {
         assert!(output[0].len() as u64 <= job.seal().input_bytes_max(REDUCER, implied));
         job.assert_is_proven(&job.run(REDUCER, &output[0]).unwrap(), Some(implied));
         assert!(
-            job.tally_jointly(&job.run_jointly(&output[0])) == Some(implied),
+            job.tally_jointly(&job.run_jointly(&output[0]).unwrap()) == Some(implied),
             "an honest joint seal breaks"
         );
         true
@@ -57,6 +57,10 @@ pub const PIECE: FuzzTarget = FuzzTarget {
         let tally = job.spot_check(bytes);
         let passes = tally.is_some_and(|tally| tally.has_same_runs(job.tally_part(&job.part).unwrap()));
         assert_eq!(passes, bytes == job.honest[0][0], "the spot check");
+        if let Some(output) = job.run_jointly(bytes) {
+            let sealed = job.tally_jointly(&output).expect("a joint seal refuses honest shards");
+            assert!(tally.is_none_or(|tally| tally == sealed), "an honest joint seal breaks");
+        }
         job.run(REDUCER, bytes).inspect(|table| job.assert_is_proven(table, tally)).is_some()
     },
 };
@@ -88,19 +92,26 @@ pub const SHARD: FuzzTarget = FuzzTarget {
     },
 };
 
-/// A graph task's digest, shard and witness, under a joint seal. A witness has many spellings, but only the honest digest and
-/// shard may have the input's tally.
+/// A table that holds both classes of k-mers. No seal sees it, so its graph task gets any bytes.
+pub const JOINT_TABLE: FuzzTarget = FuzzTarget {
+    name: "kmer-joint-table",
+    seeds: || seeds(|job| job.run_joint_task(REDUCER, &job.honest[0][0], 1).unwrap().remove(0)),
+    run: |input| {
+        let (job, table) = SmallJob::choose(input);
+        job.run_joint_task(GRAPH, table, 3).is_some_and(|output| job.seals_jointly(&output))
+    },
+};
+
+/// A graph task's digest, shard and witness, under a joint seal.
 pub const JOINT: FuzzTarget = FuzzTarget {
     name: "kmer-joint",
-    seeds: || seeds(|job| join(&job.run_jointly(&job.honest[0][0]))),
+    seeds: || seeds(|job| join(&job.run_jointly(&job.honest[0][0]).unwrap())),
     run: |input| {
         let (job, bytes) = SmallJob::choose(input);
         let mut output = split(bytes);
         let rest = output.remove(1);
         output.extend(split(&rest));
-        let tally = job.tally_jointly(&output);
-        assert!(tally != job.tally_part(&job.part) || output[..2] == job.honest[2], "the tally");
-        tally.is_some()
+        job.seals_jointly(&output)
     },
 };
 
@@ -202,19 +213,28 @@ impl SmallJob {
         roomy
     }
 
+    fn run_joint_task(&self, task: TaskId, input: &[u8], pieces: usize) -> Option<Pieces> {
+        let mut output = vec![Vec::new(); pieces];
+        unless_rejected(self.joint.run(task, &[piece(input)], &mut output, &workspace(MEMORY_BYTES)))?;
+        Some(output)
+    }
+
     /// What an honest reducer and graph task make of a mapper's piece, for a joint seal.
-    fn run_jointly(&self, mapped: &[u8]) -> Pieces {
-        let run = |task, input: &[u8], pieces| {
-            let mut output: Pieces = vec![Vec::new(); pieces];
-            self.joint.run(task, &[piece(input)], &mut output, &workspace(MEMORY_BYTES)).unwrap();
-            output
-        };
-        run(GRAPH, &run(REDUCER, mapped, 1)[0], 3)
+    fn run_jointly(&self, mapped: &[u8]) -> Option<Pieces> {
+        let table = self.run_joint_task(REDUCER, mapped, 1)?;
+        Some(self.run_joint_task(GRAPH, &table[0], 3).expect("a graph task refuses an honest table"))
     }
 
     fn tally_jointly(&self, output: &Pieces) -> Option<Tally> {
         let seal = self.joint.seal().unwrap();
         unless_rejected(seal.tally_jointly(&tally_key(), REDUCER, &pieces(output), &workspace(MEMORY_BYTES)))
+    }
+
+    /// Whether a joint seal finds an output well formed. Only the honest digest and shard may have the input's tally.
+    fn seals_jointly(&self, output: &Pieces) -> bool {
+        let tally = self.tally_jointly(output);
+        assert!(tally != self.tally_part(&self.part) || output[..2] == self.honest[2], "the tally");
+        tally.is_some()
     }
 
     fn seal(&self) -> &dyn Seal {

@@ -45,6 +45,7 @@ pub const TARGETS: &[FuzzTarget] = &[
     kmers::PIECE,
     kmers::TABLE,
     kmers::SHARD,
+    kmers::JOINT_TABLE,
     kmers::JOINT,
     kmers::DIGEST,
     kmers::RESULT,

@@ -29,11 +29,22 @@ reads first.fa 200000
 first=$(submit first.fa)
 expect_result "$first" first.fa
 
-say "an upload that is too large is refused, and leaves the ledger its room"
-leave_free 28
+say "an upload that no longer fits is refused, and leaves the ledger its room"
 assay lab reads --bases 200M --seed 1 --out large.fa >/dev/null 2>&1
+# The upload has been granted its room by the time that most of its reads come.
+reads_that_lose_their_room() {
+    head -n 200000 large.fa
+    eventually has_granted >&2
+    leave_free 28
+    tail -n +200001 large.fa
+}
+has_granted() { assay cluster status | grep -qE "room: .* [0-9.]+ MB granted"; }
+! timeout 120 assay job submit --input-size 500MB --result-size 10MB - < <(reads_that_lose_their_room) 2>refusal ||
+    fail "a job was acknowledged with nowhere to keep its input"
+grep -q "disk is full" refusal || fail "$(cat refusal)"
+# Whether the door or a notary refuses this one depends on whether the disks have been measured since.
 ! timeout 120 assay job submit large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
-grep -q "too full: it lacks" refusal || fail "$(cat refusal)"
+grep -qE "disk is full|too full: it lacks" refusal || fail "$(cat refusal)"
 for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
 expect_result "$first" first.fa
 
