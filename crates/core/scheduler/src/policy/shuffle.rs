@@ -45,8 +45,8 @@ pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> 
     let left = u64::from(job.expected_tasks(mappers).saturating_sub(started));
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1) as u64;
     let cost = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce);
-    // All but a worker's last need room only for their outputs.
-    (cost.disk * left.min(workers) + cost.uplink * left.saturating_sub(workers)) / workers
+    // All but a worker's last need room only for their outputs. That one needs all its room on one disk, however few are left.
+    left.checked_sub(1).map_or(0, |others| cost.disk + cost.uplink * (others / workers))
 }
 
 /// How many of a stage's mappers have been run for the present pass, even if their outputs were later lost.

@@ -170,3 +170,31 @@ fn a_shuffle_that_fits_is_not_cut_because_its_readers_are_slower_than_the_lines(
     grid.acknowledge(job);
     assert_eq!(passes_until_end(&mut grid, job), []);
 }
+
+/// At 20 TB the last 60 mappers fitted nowhere, since the room that was kept for them was spread over all the disks.
+#[test]
+fn reducers_that_begin_early_leave_room_for_the_last_mappers() {
+    for percent in [55, 66, 70, 77] {
+        let model = JobModel { parts: 195, ..job(8e9, 195, 704) };
+        let disk_bytes = model.stages[0].forward_bytes * percent / 100 / 32;
+        let mut grid = grid_of(32, MachineModel { cores: 3, disk_bytes, ..MachineModel::HOME });
+        let job = grid.open_upload(model);
+        grid.save_parts(job, 0..191);
+        grid.run_for(10 * MINUTE);
+        grid.acknowledge(job);
+        let passes = passes_until_end(&mut grid, job);
+        assert!(passes.len() <= 3 && grid.totals().full_disks == 0, "{percent}%: {passes:?}");
+    }
+}
+
+#[test]
+fn waiting_reducers_make_way_for_mappers_that_were_lost() {
+    let model = JobModel { parts: 195, ..job(8e9, 195, 704) };
+    let disk_bytes = model.stages[0].forward_bytes * 77 / 100 / 32;
+    let mut grid = grid_of(32, MachineModel { cores: 3, disk_bytes, ..MachineModel::HOME });
+    let job = grid.submit(model);
+    wait(&mut grid, |grid| grid.job(job).counts(0).committed == 195);
+    grid.workers().into_iter().take(3).for_each(|who| grid.kill(who, true));
+    passes_until_end(&mut grid, job);
+    assert!(grid.now() < 5 * MINUTE && grid.totals().rescues == 0, "{:?}", grid.now());
+}
