@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
-use assay_protocol::{AttemptId, AttemptKind, FailureKind};
+use assay_protocol::{AttemptKind, FailureKind};
 
 use super::{estimate, needs, retry};
 use crate::{
@@ -39,20 +39,6 @@ pub(crate) fn is_closed_to(state: &State, job: JobId, runner: &RunnerState) -> b
 pub(crate) fn next_victim(state: &State, writer: JobId, runner: &RunnerState) -> Option<(JobId, u64)> {
     let later = runner.bytes_by_job().filter(|&(job, _)| state.place(job) > state.place(writer));
     later.min_by_key(|&(job, bytes)| Reverse((state.place(job).class, bytes, state.place(job))))
-}
-
-/// The reducers on a disk that cannot finish without the mapper which has found it full. Their pieces can be fetched again.
-pub(crate) fn reducers_in_the_way(state: &State, job: &Job, failed: &AttemptState) -> Vec<AttemptId> {
-    let is_missing = failed.is_making() && !state.task(job.id, failed.task).is_held;
-    let reducers = job.pipeline.shuffled_to(failed.task.stage).filter(|_| is_missing && !job.is_open());
-    let waits = |it: &&AttemptState| {
-        (it.job, Some(it.task.stage)) == (job.id, reducers)
-            && it.kind.runs_kernel()
-            && it.fetched.is_none()
-            && !it.is_reported
-    };
-    let attempts = state.fleet.get(failed.runner).into_iter().flat_map(|it| &it.attempts);
-    attempts.map(|id| &state.attempts[id]).filter(waits).map(|it| it.id).collect()
 }
 
 /// Whether a job will free its room in time. One that waits out an outage may not, so others go on as if it had ended.

@@ -38,10 +38,10 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
         && lacking >= u64::from(window) * u64::from(soft.available)
 }
 
-/// What a reducer must leave of a worker's disk to the mappers that have yet to start. It could not finish without them.
+/// What a reducer must leave of a worker's disk to the mappers that have yet to start, or were lost. It could not finish without them.
 pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> u64 {
     let Some(mappers) = job.pipeline.shuffled_from(reducers) else { return 0 };
-    let started = made(state, job, mappers) + state.stage(job.id, mappers).making;
+    let started = state.stage(job.id, mappers).available + state.stage(job.id, mappers).making;
     let left = u64::from(job.expected_tasks(mappers).saturating_sub(started));
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1) as u64;
     let cost = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce);

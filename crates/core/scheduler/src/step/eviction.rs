@@ -32,9 +32,6 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
     if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
     {
         make_room(state, ledger, runner, job.id, cost.disk);
-        if !was_cleared_during(state, id) {
-            make_way_for_mapper(state, job, id);
-        }
     }
     let attempt = &state.attempts[&id];
     let is_making = attempt.is_making();
@@ -73,18 +70,6 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         _ => {}
     }
     meaning
-}
-
-/// Reducers that have begun early could otherwise fill every disk, and wait there for the last mappers.
-fn make_way_for_mapper(state: &mut State, job: &Job, id: AttemptId) {
-    let (runner, now) = (state.attempts[&id].runner, state.now);
-    for reducer in eviction::reducers_in_the_way(state, job, &state.attempts[&id]) {
-        let task = state.attempts[&reducer].task;
-        state.end_attempt(reducer);
-        let soft = state.task_mut(job.id, task);
-        soft.was_tried = !soft.attempts.is_empty();
-        state.fleet.update(runner, |disk| disk.cleared_at = now);
-    }
 }
 
 /// Attempts on one disk tend to fail together, and the room that was made for the first may do for all.

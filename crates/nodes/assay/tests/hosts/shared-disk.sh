@@ -41,10 +41,11 @@ reads_that_lose_their_room() {
 has_granted() { assay cluster status | grep -qE "room: .* [0-9.]+ MB granted"; }
 ! timeout 120 assay job submit --input-size 500MB --result-size 10MB - < <(reads_that_lose_their_room) 2>refusal ||
     fail "a job was acknowledged with nowhere to keep its input"
-grep -q "disk is full" refusal || fail "$(cat refusal)"
-# Whether the door or a notary refuses this one depends on whether the disks have been measured since.
+# Whether the door or a notary refuses depends on whether the disks have been measured since.
+is_for_room() { grep -qE "disk is full|too full: it lacks" refusal || fail "$(cat refusal)"; }
+is_for_room
 ! timeout 120 assay job submit large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
-grep -qE "disk is full|too full: it lacks" refusal || fail "$(cat refusal)"
+is_for_room
 for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
 expect_result "$first" first.fa
 
