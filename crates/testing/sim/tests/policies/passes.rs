@@ -187,14 +187,14 @@ fn reducers_that_begin_early_leave_room_for_the_last_mappers() {
     }
 }
 
-/// Three of 32 workers are lost when all mappers have run, and the job goes on. Returns how long it takes.
+/// Six of 32 workers are lost when all mappers have run, and the job goes on. Returns how long it takes.
 fn time_with_lost_mappers(percent: u64) -> Duration {
     let model = JobModel { parts: 195, ..job(8e9, 195, 704) };
     let disk_bytes = model.stages[0].forward_bytes * percent / 100 / 32;
     let mut grid = grid_of(32, MachineModel { cores: 3, disk_bytes, ..MachineModel::HOME });
     let job = grid.submit(model);
     wait(&mut grid, |grid| grid.job(job).counts(0).committed == 195);
-    grid.workers().into_iter().take(3).for_each(|who| grid.kill(who, true));
+    grid.workers().into_iter().take(6).for_each(|who| grid.kill(who, true));
     finish(&mut grid, job);
     grid.now()
 }
