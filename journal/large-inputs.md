@@ -2,7 +2,7 @@
 
 - **Problem.** An independent review found that a job was accepted and then crawled from 56 TB, since its tasks outgrew the volunteers' disks, and was refused from 74 TB. No user's pipeline could take even 20.
 - **Decision.** The planner sizes tasks by the median disk on offer. A pipe or a set of sources may declare its size, and is then planned and granted its room before the upload. What could never run is refused at once.
-- **Status.** Current. The plans for 1 to 100 TB are tested, but **no job of 100 TB has been simulated to its end.**
+- **Status.** Current. The plans for 1 to 100 TB are tested, but **the largest job that was simulated to its end has 80 TB,** and took 3.0 times its floor.
 
 | A task | Holds | Disk allowed for each base | So it takes |
 |---|---|---|---|

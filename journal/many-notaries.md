@@ -2,7 +2,7 @@
 
 - **Problem.** 20 TB needs about 330 notaries of one core, for their disks. But 128 idle ones used 5.8 cores, 200 filled all eight, and taking in a base cost 28 ns on 128, against 3.6 on three.
 - **Decision.** A notary pings another only for a reason, and asks only the likely holders for what may not exist. It surveys only the names that it could have to hold, and those who ask it at about the same time share one listing.
-- **Result.** See [the runs](#runs).
+- **Result.** On separate machines, a terabyte cost [322 notaries no more CPU than 16](runs/twenty-terabytes.md#the-runs). The 128 on one machine were not measured again.
 - **Status.** Current.
 
 ## What grew

@@ -31,3 +31,10 @@ Without the model, one liar's claim of a huge disk made every pass too wide, and
 
 ## Stalls that an independent check found
 A volunteer who never answered a sampled audit kept its pass open for good. And attempts that waited for a lost reducer could fill every slot, so that the mappers which would make it again never started. Both are mended, and the seeds' faults now strike jobs in passes too.
+
+## The stall at 20 TB
+Reducers start early, and must leave room for the mappers that are still to come. That room was an average: with 60 mappers left for 175 workers, each disk kept a third of what one mapper needs. So none fitted anywhere, and the reducers waited for them.
+Our tests had mappers that were small beside a disk. With larger ones the simulator showed it at once: 12 of 40 jobs met full disks, and the worst took 910 s. Each disk now keeps room for a whole mapper, and for lost ones too. None of the 40 meets a full disk, and that job takes 106 s.
+
+Commit b3ba42d0 also ended the waiting reducers on a disk that a mapper had found full. That made two of 30 jobs with lost workers circle for over 40 minutes, since a disk that was just cleared never halves its pass. The next commit removed it.
+**Still open:** those two jobs, which lose a fifth of their workers when every disk is full, take 530 and 779 s where the others take about 110.

@@ -9,4 +9,4 @@ The job's last line carries one reducer's output, and each reducer costs every h
 
 ## What it cost
 A pipe has no size, so its reads are tallied for the most reducers that it could get. We doubled that to 3,840, and forgot that each takes 40 bytes of every part's tallies: 154 kB, beside a smallest part of 250 kB.
-A test's job that had fitted its notaries was refused for want of 119 kB. Now only a fleet of over 320 cores gets the wider tallies.
+A test's job that had fitted its notaries was refused for want of 119 kB. Now only a fleet of over 320 cores gets the wider tallies. That was not enough: an independent check found that small sources were cut into parts of 90 kB. Theirs are now at least eight times their tallies.

@@ -3,6 +3,7 @@
 - **Problem.** Nothing over a terabyte had ever finished, so the project's central claim rested on a simulator. The brief's job needs about 17 TB of disk, which no one machine of ours has.
 - **Plan.** Rent disks and not cores: machines of one core, 4 GB of memory and 25 GB of free disk. Each is a notary or a worker, and the notaries' machines also make and upload the reads.
   The input has two copies, and no link is limited. **So this tests volume, and not home lines.** Each rung's question was written before it ran, and a rung is climbed only if the one below holds.
+- **Result.** 20 TB finalized in 32 minutes, in one run that we had to help once. Its total and 15 million sampled k-mers agree with an independent count.
 
 | Rung | Question | Stop it if |
 |---|---|---|
@@ -13,3 +14,55 @@
 
 No more than 500 machines could be had, where the plan for 20 TB needed 900. The notaries' disks take 322 of them. So the last rung has 175 workers of three cores, whose disks hold three quarters of the shuffle, and it also asks: **do [passes](../passes.md) work at full size?**
 From the runs below we predict three passes, 1,900 s and 650 core-hours.
+
+## The runs
+Each is one run, on `natural` reads from pipes, with 10% churn an hour and no limit on any link. Times include the upload. [measuring.md](../../docs/measuring.md#terabytes-on-many-machines) has the commands.
+
+| | 1 TB, before passes and the joint seal | 1 TB, cut into four passes | 4 TB, with faults | **20 TB** |
+|---|---|---|---|---|
+| Notaries; workers, and their cores | 16; 26 of 1 | The same | 64; 104 of 1 | 322; 175 of 3 |
+| Liars; convicted | 1; 1 | 1; 1 | 2; 1 | 4; 3 |
+| Mappers, reducers, graph tasks | 4,161, 1,280, 19,200 | 3,730, 1,920, 19,200 | 1,967, 2,000, 80,000 | 3,193, 3,840, 399,360 |
+| Seconds; of those, until it was acknowledged | 1,368; 821 | 1,960; 544 | 1,334; 789 | **1,892**; 711 |
+| Shuffle; result, GB | 259; 17 | 258; 17 | 966; 69 | 4,823; 348 |
+| Times that the input was sent | | 5.2 | 1.6 | 2.2 |
+| Outputs made again; tasks run by notaries | 95; 30 | 15,227; 2,347 | 784; 4,864 | 3,476; 875 |
+| Notaries' CPU-seconds for each TB | 6,900 | 6,500 | 4,600 | 5,100 |
+| Workers' CPU-seconds for each TB | 13,200 | 26,400 | 12,900 | 15,500 |
+| Most memory of a notary; of a coordinator, MB | 1,084 | 1,122 | 1,005; 272 | 1,144; 609 |
+| Workers that restarted at their limit of memory | 57 | 0 | 3 | At least 3 |
+| Status at p99, ms | 9 | 16 | 33 | 41 |
+| Root | 78c2806f, as [before](terabytes.md) | The same | b786c95c, seed 404 | 2c700974, seed 2020 |
+| `lab check`: k-mers in all | 383,841,090,085 | Not run | 1,535,364,942,039 | 7,676,825,239,338 |
+| Sampled k-mers that are equal; rightly absent; wrong | 224,968; 548,740; 0 | | 896,856; 2,180,481; 0 | 4,456,756; 10,835,468; 0 |
+
+Some of the liars lie once, in one stage. We did not record whether those that were not convicted ever struck. Machines that were lost took their CPU figures with them.
+Costs stayed level as the notaries went from 16 to 322.
+
+### One machine
+320 notaries on 32 busy cores all became ready in the end, but their first handshakes starved the coordinators for 200 s, and no job ran. That said nothing about separate machines, so we went on.
+
+### 1 TB
+The first run showed two faults. The C library kept the kernels' freed memory, so workers reached their limit and restarted: they now give it back first. And 108 attempts were given up because busy notaries got one short try each: the wait now doubles.
+
+The next run, with passes, crawled and was stopped. The one after it finalized, but in [four passes where one would have done](../passes.md#the-design-that-lost). We deleted that model, and tested the deletion on the next rung and not on this one.
+
+### 4 TB
+During the upload we killed the leader's programs for 30 s, then a notary's. We cut off a coordinator, four notaries and eight workers for 30 s, destroyed a notary, and destroyed a tenth of the workers. All 65 sources finished with no help, and the result is right.
+The data were on disks that keep unsynced writes, so this did not test a true loss of power. Only the sources and one watcher recorded what they saw: no independent record was held against every promise.
+
+![The run of 4 TB](four-terabytes.svg)
+
+Two false starts came first. The door refused the job for want of 219 MB, since we had claimed 80 GB for a result of 69. And the lab put a file in a worker's folder before the worker had claimed it, so that worker would not start.
+
+### 20 TB
+| Seconds | What happened |
+|---|---|
+| 0 to about 520 | 171 sources uploaded 2.4 TB. Mappers ran for the first of two passes, and reducers collected their pieces. |
+| to 711 | **Closing the upload took about 190 s.** The client confirms one source after another, and then the coordinator confirms every part again. This is not mended. |
+| to 815 | **The job stood still, with 60 mappers to go.** Waiting reducers had filled every disk. We raised the workers' limit from 22 to 25 GB, and it went on. [The cause is mended](../passes.md#the-stall-at-20-tb). |
+| to 1,260 | The first pass ended. We then replaced the three coordinators, one by one, by a build with the first mend. Work resumed within 20 s. |
+| to 1,892 | The second pass, with no help. |
+
+So the final scheduler has not run this job, and no build has run it from end to end without help. The ETA was of no use while the job stood still, and the share of work done showed 98% from the middle of the second pass's mapping.
+Notaries of one core often took each other for silent, over 16,000 times, with no harm that we saw. One notary's machine was lost during the check, and the shards that were fetched afterwards were whole.
