@@ -64,5 +64,8 @@ Two false starts came first. The door refused the job for want of 219 MB, since 
 | to 1,260 | The first pass ended. We then replaced the three coordinators, one by one, by a build with the first mend. Work resumed within 20 s. |
 | to 1,892 | The second pass, with no help. |
 
+![The run of 20 TB](twenty-terabytes.svg)
+
+It cost about 740 core-hours with its start and its check. We have not set the simulator beside these runs.
 So the final scheduler has not run this job, and no build has run it from end to end without help. The ETA was of no use while the job stood still, and the share of work done showed 98% from the middle of the second pass's mapping.
 Notaries of one core often took each other for silent, over 16,000 times, with no harm that we saw. One notary's machine was lost during the check, and the shards that were fetched afterwards were whole.
