@@ -29,12 +29,12 @@ These were not run in turn with the old code. `miniature` ran its three seeds si
 | Simulated 80 TB on 100,000 PCs, s; its floor | 21 | 6,748; 2,240 |
 
 ## Checks
-All ran a few commits before the last changes to passes.
+All ran a few commits before the last changes to passes. On the final code, the 10,000 seeds and 49 more searches again found nothing.
 
 | Check | Result |
 |---|---|
 | 10,000 seeds of the search for deadlocks; 81 searches for stalls | None found. The ten planted stalls are caught. |
-| The 18 scripts of the bugs that were open in 0.4.0 | All hold. |
+| The 18 scripts of the bugs that were open in 0.4.0 | All hold. But in the control of `small-log-deadlocks-jobs` with one notary, a job fails for want of room, where the script expects both to finalize. |
 | The 117 scripts of earlier bugs | 108 held at once, on a very busy machine. One showed [a real fault](../small-reducers.md#what-it-cost), which is mended. One held when run again. Four held once an independent check had adapted them to the new commands, and one only with a larger workload. Two need other builds, and were not run. |
 | The full tests, at their first run on the merged work | About 20 failed. Most were behind the code. But the ledger had lost the number of one kind of attempt that older logs could name, and the fuzzer knew nothing of the joint seal. |
 | An independent check of the tests that were changed | Two had become weaker, and were strengthened. The test of a shared disk now accepts a refusal by the door or by a notary, so it does not reach the notary's reserve in every run. |
