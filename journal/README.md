@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
 Each opens with a summary, whose **Status** says whether the decision still holds. The rest records what was true when it was written.
-[The glossary](../docs/glossary.md) explains our words.
+The glossaries of [the manual](../docs/glossary.md) and of [the code](../contributing/glossary.md) explain our words.
 
 ## The ten decisions that matter
 

@@ -4,7 +4,7 @@
 - **Decision.** Give every wait a deadline that rests on nothing that a worker chooses, in a module of its own. Leave the estimates to make jobs quick. [Search by machine](stall-search.md) for ways to fool them.
 - **Result.** With both causes still in place, the backstop alone ended both attacks on real processes, in 197 s and 64 s. It added no attempt to any honest simulated job that we tried. The bound that follows is true but long:
   an hour for a tiny job, and months for 20 TB.
-- **Status.** Current, in [`backstop`](../crates/core/scheduler/src/backstop.rs). [The threat model](../docs/threat-model.md#the-bound-that-always-holds) has the bound and its argument.
+- **Status.** Current, in [`backstop`](../crates/core/scheduler/src/backstop.rs). [The threat model](../docs/threat-model.md#the-bound-that-always-holds) has the bound, and [its proof](#why-the-bound-holds) is below.
 
 ## How we knew
 An independent check told 760 lies and changed no result. But it stopped jobs in two ways.
@@ -34,6 +34,16 @@ An allowance changes when workers come and go, or jobs start and end. So each st
 ## What it does when a deadline passes
 A second worker is not enough. If a mapper's output is withheld, every worker that is given a reducer waits for it too, and only a notary can be believed about which of 2,000 inputs is missing. Hence the third step, in which the inputs that the notary lacks are rescued in turn.
 The first attack shows that even a notary's report passes through numbers that a worker chose. So if a notary names nothing and still does not finish, all of the task's inputs are rescued.
+
+## Why the bound holds
+1. While a job is unfinished, it waits for some task whose inputs are in the ledger. That task's deadline is running, whether or not it has been given to anybody.
+2. Only a conviction restarts a deadline, since nothing else takes an output out of the ledger. (After one, a user's seal may still refuse a reducer's answer for the old inputs, once for each reducer.)
+   Heartbeats, reports, reconnections and other tasks' answers do not touch it.
+3. A wait ends within four of its stage's allowances, and three of each earlier stage's: one until it is overdue, one for the random worker, one until the notary names what it lacks, and one for the notary's run. Each input that
+   it lacks takes the last three of those again. That ends at the job's input, which notaries hold, and no worker can withhold what a notary has made.
+4. Each task has two waits, and the tasks of a stage wait side by side.
+
+A leader notes in the ledger the rescues and the waits that are next in turn, and its successor goes on with them.
 
 ## Results
 Real processes on loopback, a development build, three busy cores, one run each. Every root was the reference's.

@@ -1,7 +1,7 @@
 # A benchmark of real homes, and where version 0.2.0's bytes went
 
 - **Problem.** Our benchmarks had no delay and no NAT, and their only bottleneck was the program's own rate limiter. They showed a grid near its floor that, in an independent check behind real NATs, took six times it or never finished.
-- **Decision.** [`assay lab bench homes`](../docs/measuring.md#where-volunteers-live) leaves the workers at their default settings, and has the kernel shape, translate, drop and count their packets. It replaces the profile `home`.
+- **Decision.** [`assay lab bench homes`](../contributing/measuring.md#where-volunteers-live) leaves the workers at their default settings, and has the kernel shape, translate, drop and count their packets. It replaces the profile `home`.
 - **Result.** Version 0.2.0 (4d8dca2) finished no reducer in seven times its floor on 150 homes, and had sent 4.3 times the whole job's payload by then. Most of that was packets of the size that QUIC pads to, sent through the relay.
 - **Status.** Current.
 

@@ -3,7 +3,7 @@
 - **Problem.** Every benchmark ended within a minute, on equal lines and uniformly random genomes. No long timer ever fired in one, so none showed the
   regeneration storm, or what a slow liar can cost.
 - **Decision.** The profiles `pilot`, `miniature`, `saturated` and `attacks`: uneven reads as gzip, log-normal lines, and every time held against the floor that
-  the links set. [docs/measuring.md](../docs/measuring.md) has the commands.
+  the links set. [contributing/measuring.md](../contributing/measuring.md) has the commands.
 - **Result.** They reproduce the faults of 658607a. It takes 2.3 to 3.2 times the floor on a calm `pilot`, regenerates 566 outputs in a calm job of 381 tasks, and lets
   2 workers of 100 hold a job of 0.7 s for over a minute.
 - **Status.** Current. The figures below are few and were taken on four shared cores; [slowness](slowness.md) tells what was done about them.

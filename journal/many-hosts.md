@@ -6,7 +6,7 @@
   streamed, and made again for the check. A check that picks k-mers by hash on both sides, and demands that the two sets be equal.
 - **Result.** Rehearsed on one machine only: seven hosts, 12 workers, liars, churn, halved lines and a relay. 500 Mbases gave the exact total, 31,732
   picked k-mers with equal counts and 77,135 rightly absent, from all 72 shards.
-- **Status.** Current. The commands are in [docs/measuring.md](../docs/measuring.md).
+- **Status.** Current. The commands are in [contributing/measuring.md](../contributing/measuring.md).
 
 ## Starting the hosts
 

@@ -5,7 +5,7 @@
 - **Decision.** One script cross-compiles everything on x86-64 Linux: musl through Zig, and Windows through MinGW. The allocator is left as Zig supplies it.
 - **Result.** A whole grid of static programs uses 8% more CPU than one built against glibc, and less memory at its peak. mimalloc would win back half of that, for
   three times the notaries' memory. Workers for x86-64 Linux, ARM Linux (qemu) and Windows (Wine) do proven work in one grid.
-- **Status.** Current. Nothing has run on real Windows, ARM or macOS. [releasing.md](../docs/releasing.md) is the guide.
+- **Status.** Current. Nothing has run on real Windows, ARM or macOS. [releasing.md](../contributing/releasing.md) is the guide.
 
 ## The toolchain
 

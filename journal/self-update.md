@@ -5,7 +5,7 @@
 - **Decision.** The release keys and the download URL are compiled in, and the grid can only say "too old". One minisign signature covers the version and every platform's
   checksum. An update goes beside the installed program, never over it, and is kept in charge only once it has reached the grid.
 - **Result.** Nine tests with real processes play a hostile download site, crashes, broken releases and a change of key. Each of 16 checks was removed in turn, and a test failed each time.
-- **Status.** Current. A site can still withhold updates, and one stolen key is enough to sign. [releasing.md](../docs/releasing.md) is the guide.
+- **Status.** Current. A site can still withhold updates, and one stolen key is enough to sign. [releasing.md](../contributing/releasing.md) is the guide.
 
 ## Where the key is pinned
 

@@ -9,7 +9,7 @@
 - **Status.** Partly replaced. Regenerating and pulling are current. [Spot checks](spot-checks.md) replace the audit of every mapper, and
   [slowness.md](slowness.md) changes when reducers start and how many tasks the planner makes.
 
-`T` is a job's time with no checks, liars or churn. [measuring.md](../docs/measuring.md) describes the benchmarks.
+`T` is a job's time with no checks, liars or churn. [measuring.md](../contributing/measuring.md) describes the benchmarks.
 
 Figures marked *simulated* come from the real ledger and scheduler with modelled links. They were taken with the
 sizes first assumed (0.9 bytes a base across the shuffle, 0.22 in tables), one seed each at full size; the formats have

@@ -18,7 +18,7 @@ So a job can wait for two things: an **attempt** that has not answered, or a hol
 Beside a late attempt, that second run is a **rival**. For a slow holder it makes a **copy**, and the output counts as *regenerated*.
 
 A job's **floor** is the time that its input, its shuffle and its result need on the grid's links, with no checks and no overhead. A run is **calm** if it has all checks,
-but no liars and no churn. [measuring.md](../docs/measuring.md) defines the benchmarks: `pilot` has 60 uneven home lines, `saturated` has 40 equal ones, and `miniature` has a narrow link at the notaries.
+but no liars and no churn. [measuring.md](../contributing/measuring.md) defines the benchmarks: `pilot` has 60 uneven home lines, `saturated` has 40 equal ones, and `miniature` has a narrow link at the notaries.
 
 ## How we knew
 Forty honest workers with equal lines regenerated 627 outputs in a job of 356 tasks. In the old design, a reader reported any transfer that stayed under

@@ -11,7 +11,7 @@
 
 The simulator and the unit tests share their authors' picture of the system. We wanted one check that does not: real
 processes, judged only by what a client can see. So `crates/testing/torture` was written from the requirements, the help texts
-and the OpenAPI document, before its author had read the code under test. [docs/promises.md](../docs/promises.md) is
+and the OpenAPI document, before its author had read the code under test. [tests/promises.md](../tests/promises.md) is
 the list that it works from.
 
 ## Choices

@@ -6,7 +6,7 @@
   program version that is fixed for each job. Released types only gain variants, and recorded schemas enforce that.
 - **Result.** A grid of real processes is upgraded host by host to a second build, rolled back, and activated, with a job running at each step. That second build is a
   patch, since no later release exists. It costs the tests 2.2 minutes of CPU to compile, and 90 s to run.
-- **Status.** Current, from release 0.2.0. [compatibility.md](../docs/compatibility.md) has the rules. The options below were weighed by argument, and not built.
+- **Status.** Current, from release 0.2.0. [compatibility.md](../contributing/compatibility.md) has the rules. The options below were weighed by argument, and not built.
 
 ## When the format changes
 

@@ -27,7 +27,7 @@ Raising the rate to 100% does not settle it, because the auditor may be the liar
 | **Seals, and audits of 3%** | about 1.1 | none | under 500 × 2^-64 |
 
 The rows for auditors flatter them. They assume that the hostile share really is 2%, and that attackers cannot provoke a new draw.
-An attack on our own full audits showed that they can, which is why [the bound that we use](../docs/threat-model.md#a-stage-with-no-seal-is-right-except-with-the-risk-that-its-receipt-states) is larger.
+An attack on our own full audits showed that they can, which is why [the bound that we use](../docs/threat-model.md#the-risk-of-a-stage-with-no-seal) is larger.
 
 So the promise needs a check of **every** task, by somebody who cannot be a colluder. The trusted machines could never re-run every task, or the volunteers would be pointless.
 The check has to be cheaper than the task.
@@ -81,7 +81,7 @@ and Hübschle-Schneider and Sanders (2018) did it for distributed batch jobs, ag
 | Let other volunteers check the seals | The checkers could collude, and would need the secret. That brings back the table above. |
 | A public multiset hash, so that nothing is secret | It needs an elliptic curve or a very long vector for each item, at about a hundred times the cost of one AES block. |
 
-We did not build these. Only full audits and sampling exist beside seals, so that [the benchmarks](../docs/measuring.md) can compare them.
+We did not build these. Only full audits and sampling exist beside seals, so that [the benchmarks](../contributing/measuring.md) can compare them.
 
 ## Why audits are still there
 

@@ -135,7 +135,7 @@ groups:
         expr: max(assay_notary_lost_jobs) > 0
         labels: { severity: critical }
         annotations:
-          summary: "No copy is left of some files. See \"Lost data\" in docs/operating.md."
+          summary: "No copy is left of some files. See \"Lost data\" in docs/recovery.md."
 
       - alert: AssayNotaryNotReady
         expr: assay_notary_ready == 0 unless delta(assay_notary_missing_bytes[5m]) < 0

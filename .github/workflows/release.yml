@@ -1,5 +1,5 @@
 # A tag such as v0.3.0 makes a draft release. The release key stays out of CI, so a maintainer then signs SHA256SUMS,
-# adds the signature to the draft, and publishes it. See docs/releasing.md.
+# adds the signature to the draft, and publishes it. See contributing/releasing.md.
 name: Release
 
 on:

@@ -3,7 +3,7 @@
 - **Found by** an independent reading of all promises.
 - **Cause:** A limit that an attack had shown was written down in one document, and the promise stayed in another.
 - **Fix:** See the table. Where the system could keep the stronger promise, it now does.
-- **Test:** Each is in [promises.md](../../docs/promises.md). The new alerts are in `every_alert_fires_when_it_should_under_promtool`.
+- **Test:** Each is in [promises.md](../../tests/promises.md). The new alerts are in `every_alert_fires_when_it_should_under_promtool`.
 
 | The promise | Outcome |
 |---|---|

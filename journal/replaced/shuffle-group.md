@@ -8,7 +8,7 @@
   holders share an uplink has been [replaced](../fetching.md). Finishing early reducers first failed here, but is [now part of the design](../slowness.md).
 
 To *dial* is to open a connection. `T` is a job's time with no checks, liars or churn, and the *price of trust* is its time with all three, over `T`.
-`home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s, a fifth of whom are replaced during the job. [measuring.md](../../docs/measuring.md) describes it.
+`home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s, a fifth of whom are replaced during the job. [measuring.md](../../contributing/measuring.md) describes it.
 
 ## The problem
 A dial costs each end 10 kB of uplink and 1.5 ms of CPU, and a shuffle connects every worker to every other. Whether that matters depends on the size of a piece:

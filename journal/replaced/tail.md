@@ -9,7 +9,7 @@
   uplink. Holders still serve notaries first.
 
 `home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s. Its *sealed* run has all checks, liars and churn. Its *unchecked* run has none, and that time is `T`.
-The *price of trust* is the first time over the second. To *dial* is to open a connection. [measuring.md](../../docs/measuring.md) has more.
+The *price of trust* is the first time over the second. To *dial* is to open a connection. [measuring.md](../../contributing/measuring.md) has more.
 
 ## The problem
 The sealed run took 48 to 50 s against 33 unchecked, so its worst price was over the aim of 1.5. We had [put that down to dials](shuffle-group.md).

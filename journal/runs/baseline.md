@@ -9,7 +9,7 @@
   [second-round.md](second-round.md), [slowness.md](../slowness.md#figures), [kernel-cpu.md](../kernel-cpu.md) and [sandbox.md](../sandbox.md) have later figures.
 
 `T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
-runs that a benchmark compares. [measuring.md](../../docs/measuring.md) describes the benchmarks.
+runs that a benchmark compares. [measuring.md](../../contributing/measuring.md) describes the benchmarks.
 
 The baseline is 6bafacd, tagged `baseline`. The final version is b384953. Both ran in turn, as release builds, on a
 32-core AMD EPYC virtual machine that ran nothing else, on seeds 71, 72 and 73. Nothing here is simulated, no run was

@@ -7,7 +7,7 @@
   and in `home` only the unchecked leg is faster, so **its price of trust rose to 1.46.** **The trusted share is 0.91, against an aim of 0.5.**
 - **Status.** Current.
 
-[measuring.md](../../docs/measuring.md) describes the benchmarks, and defines *floor* and *leg*. Both commits were release builds, on a 32-core AMD EPYC virtual machine without AVX-512
+[measuring.md](../../contributing/measuring.md) describes the benchmarks, and defines *floor* and *leg*. Both commits were release builds, on a 32-core AMD EPYC virtual machine without AVX-512
 that ran nothing else. The seeds are 201, 202 and 203. Nothing here is simulated, no run was repeated, and every job that finished gave the reference's root.
 
 ## Jobs that last minutes

@@ -77,7 +77,7 @@ It took 304 s, of which the upload was 51, or 2.2 times its floor. An independen
 
 480 Gbases of `natural` reads, which would be a terabyte as FASTQ, are streamed through eight pipes. There are 160 workers with 100/20 Mbit/s and 5.5 GB of disk, four to a machine,
 80 ms from each other and 50 ms from 32 notaries of two cores each. Four workers are set to lie, and 5% are replaced every 1,400 s.
-[measuring.md](../../docs/measuring.md) has the commands.
+[measuring.md](../../contributing/measuring.md) has the commands.
 
 | | 658607a | e516188 | aa80d72, other reads, uneven lines |
 |---|---|---|---|

@@ -16,7 +16,7 @@ No more than 500 machines could be had, where the plan for 20 TB needed 900. The
 From the runs below we predict three passes, 1,900 s and 650 core-hours.
 
 ## The runs
-Each is one run, on `natural` reads from pipes, with 10% churn an hour and no limit on any link. Times include the upload. [measuring.md](../../docs/measuring.md#terabytes-on-many-machines) has the commands.
+Each is one run, on `natural` reads from pipes, with 10% churn an hour and no limit on any link. Times include the upload. [measuring.md](../../contributing/measuring.md#terabytes-on-many-machines) has the commands.
 
 | | 1 TB, before passes and the joint seal | 1 TB, cut into four passes | 4 TB, with faults | **20 TB** |
 |---|---|---|---|---|

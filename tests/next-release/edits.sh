@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What the pretend next release changes: one thing of each kind in docs/compatibility.md. `build` runs this in a copy of crates/.
+# What the pretend next release changes: one thing of each kind in contributing/compatibility.md. `build` runs this in a copy of crates/.
 #
 # New code goes at the end of a file, and each edit looks for a few words only, so that work on the lines around them breaks none.
 

@@ -9,7 +9,7 @@
 //! | [format](FORMATS) | What trusted nodes store, and say to each other | the one that the operator has activated |
 //! | [program](ProgramVersion) | Every byte that a kernel writes | the one that the job was submitted with |
 //!
-//! Every release must be able to read the types in this file, so they never change. `docs/compatibility.md` has the
+//! Every release must be able to read the types in this file, so they never change. `contributing/compatibility.md` has the
 //! rules for changing any other.
 
 use std::fmt;

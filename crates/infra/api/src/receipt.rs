@@ -4,7 +4,7 @@
 //! coordinator gives the same bytes, for as long as the grid keeps its key. The file has one canonical encoding, so no
 //! byte of it can change unnoticed, not even white space.
 //!
-//! The sentences in this file are part of what is signed. They must never change: see `docs/compatibility.md`.
+//! The sentences in this file are part of what is signed. They must never change: see `contributing/compatibility.md`.
 
 mod format_1;
 mod risk;

@@ -29,7 +29,9 @@ fn files(folder: &str, extension: &str) -> impl Iterator<Item = PathBuf> {
 
 /// Those that describe the program as it is. The journal also tells how it was.
 fn guides() -> impl Iterator<Item = PathBuf> {
-    files("docs", "md").chain(["README.md", "ARCHITECTURE.md"].map(|name| Path::new(REPO).join(name)))
+    let others = ["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "tests/promises.md"]
+        .map(|name| Path::new(REPO).join(name));
+    files("docs", "md").chain(files("contributing", "md")).chain(others)
 }
 
 /// What stands between pairs of `mark`, outside fenced blocks.
@@ -119,7 +121,7 @@ fn a_volunteers_default_limits_are_those_in_the_table() {
 fn the_operators_example_of_a_bucket_reaches_the_notaries() {
     let dir = tempfile::tempdir().unwrap();
     let run = |line: &str| assay().command(line.split(' ')).current_dir(&dir).succeed().unwrap();
-    let guide = read("docs/operating.md");
+    let guide = read("docs/settings.md");
     let example = guide.split("\n\n").find(|block| block.starts_with("    [store]")).unwrap();
 
     run("init 192.0.2.1 192.0.2.2 192.0.2.3");
@@ -132,7 +134,8 @@ fn the_operators_example_of_a_bucket_reaches_the_notaries() {
 
 #[test]
 fn every_guard_of_a_promise_exists() {
-    let (promises, sources) = (read("docs/promises.md"), files("crates", "rs").map(read).collect::<String>());
+    let (promises, sources) =
+        (read("tests/promises.md"), files("crates", "rs").map(read).collect::<String>());
     let after_attributes = sources.split("#[test]").chain(sources.split("#[tokio::test"));
     let tests: Vec<_> =
         after_attributes.filter_map(|after| after.split_once("fn ")?.1.split('(').next()).collect();

@@ -92,7 +92,7 @@ fn check_data_stays(before: &Grid, after: &Grid) -> Result<()> {
         _ => bail!(
             "[store] has changed between disks and a bucket. They keep objects differently, so neither can read a copy \
              of the other, and all stored results and inputs would be lost. If the grid has none, or you follow \
-             \"Moving the store\" in docs/operating.md, run `assay reconfigure --forget-store`"
+             \"Moving the store\" in docs/settings.md, run `assay reconfigure --forget-store`"
         ),
     }
     for old in before.nodes() {

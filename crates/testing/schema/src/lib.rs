@@ -10,7 +10,7 @@
 //! | A variant is added at the end of an enum | Passes only if the boundary's version number was raised. |
 //! | Anything else | Fails. Make it a new variant instead. |
 //!
-//! `docs/compatibility.md` has the rules, and a worked example.
+//! `contributing/compatibility.md` has the rules, and a worked example.
 
 #![warn(missing_docs)]
 
@@ -82,7 +82,10 @@ impl Schema {
         assert!(!files.is_empty() || is_before_first_release(), "no release has a {file_name}");
         for file in files {
             if let Err(problem) = self.check_against(&fs::read_to_string(&file).unwrap(), &numbers) {
-                panic!("{problem}\nThat release's schema is {}. See docs/compatibility.md.", file.display());
+                panic!(
+                    "{problem}\nThat release's schema is {}. See contributing/compatibility.md.",
+                    file.display()
+                );
             }
         }
     }

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::record::{RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time};
 
-/// What a client can hold the grid to. `docs/promises.md` has them in full.
+/// What a client can hold the grid to. `tests/promises.md` has them in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {

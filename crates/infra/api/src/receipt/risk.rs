@@ -1,6 +1,6 @@
 //! The chance that a finalized result is wrong, by a fault in its own job or in one whose result it has read.
 //!
-//! The sentences in this file are part of what is signed. They must never change: see `docs/compatibility.md`.
+//! The sentences in this file are part of what is signed. They must never change: see `contributing/compatibility.md`.
 
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline, ProofTerms, Risk, Seals};

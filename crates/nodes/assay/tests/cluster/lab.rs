@@ -172,7 +172,7 @@ fn lines_halve_and_pcs_sleep_and_wake() {
     until("halved lines", TIMEOUT, || Ok(workers().all(is_halved).then_some(()))).unwrap();
 }
 
-/// The commands of docs/measuring.md, with three loopback addresses for hosts.
+/// The commands of contributing/measuring.md, with three loopback addresses for hosts.
 #[test]
 fn a_planned_grid_runs_a_streamed_job_which_an_independent_count_checks() {
     let dir = tempfile::tempdir().unwrap();

@@ -238,7 +238,7 @@ fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
 
 #[test]
 fn every_metric_that_an_operator_is_told_to_watch_is_there_without_a_token() {
-    let (cluster, guide) = (cluster("--workers 1"), include_str!("../../../../../docs/operating.md"));
+    let (cluster, guide) = (cluster("--workers 1"), include_str!("../../../../../docs/monitoring.md"));
     let names: Vec<_> = guide.split('`').filter(|quoted| quoted.starts_with("assay_")).collect();
     let (of_notaries, names): (Vec<_>, Vec<_>) =
         names.into_iter().partition(|name| name.starts_with("assay_notary_"));

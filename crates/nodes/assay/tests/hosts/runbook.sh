@@ -1,4 +1,4 @@
-# Each procedure of docs/operating.md, in turn, on one grid. The first job's result must outlive them all.
+# The operator's procedures in docs/, in turn, on one grid. The first job's result must outlive them all.
 . ./world.sh
 UNITS="assay-coordinator assay-notary"
 

@@ -162,7 +162,7 @@ impl PipelineShape {
         sums.chain([("sum".into(), total)]).map(|(name, sum)| (name, sum.to_le_bytes().into())).collect()
     }
 
-    /// The formula of `docs/pipelines.md`.
+    /// The formula of `docs/threat-model.md`.
     fn terms(&self, auditors: u64) -> Terms {
         let tasks = (self.mappers + self.reducers * (1 + self.fan_out) + 1) as f64;
         let (d, f) = (auditors as f64, HOSTILE_SHARE);
