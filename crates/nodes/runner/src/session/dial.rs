@@ -81,6 +81,10 @@ impl<'a> Dialler<'a> {
                     Err(SessionError::Lost(Error::Later(wait))) => {
                         self.set_offline(Some(format!("coordinator {} is full", coordinator.name)));
                         put_off = Some(put_off.map_or(wait, |other| other.min(wait)));
+                        // So long a line means a surge, in which each further try would cost a full grid a handshake.
+                        if wait > LEASE {
+                            break;
+                        }
                     }
                     Err(why @ (SessionError::Lost(_) | SessionError::Replaced)) => {
                         tracing::debug!(coordinator = coordinator.name, %why, "no session");
