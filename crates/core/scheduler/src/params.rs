@@ -143,6 +143,8 @@ pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;
 
 /// Attempts for each core, so that a worker fetches and reports while it computes.
 pub const ATTEMPTS_PER_CORE: u32 = 4;
+/// Reducers mostly wait for their last pieces, and the fastest uplink deserves several times its share of them.
+pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;

@@ -14,7 +14,7 @@ use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
 use super::attempt::AttemptCost;
 use crate::params::{
     ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE,
-    NOTARY_LINK_ASSUMED, WORKERS_OVER_MEDIAN,
+    NOTARY_LINK_ASSUMED, REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
 };
 use crate::throughput::UplinkEstimate;
 
@@ -222,7 +222,8 @@ impl RunnerState {
 
     pub fn slots(&self, pool: SlotPool) -> u32 {
         match pool {
-            SlotPool::Narrow | SlotPool::Wide => self.credible_cores() * ATTEMPTS_PER_CORE,
+            SlotPool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
+            SlotPool::Wide => self.credible_cores() * REDUCERS_PER_CORE,
             SlotPool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
         }
     }
