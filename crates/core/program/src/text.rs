@@ -320,22 +320,28 @@ impl<R: Records> Parser<'_, R> {
 #[inline(always)]
 fn split_off_fastq_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 4]> {
     let mut rest = *text;
-    let (header, bases) = (split_off_line(&mut rest)?, split_off_line(&mut rest)?);
-    let lines @ [.., separator, qualities] =
-        [header, bases, split_off_line(&mut rest)?, split_off_line(&mut rest)?];
-    let is_ordinary = header.starts_with(b"@")
-        && separator.starts_with(b"+")
-        && bases.len() == qualities.len()
-        && junk::are_letters(bases);
-    is_ordinary.then(|| *text = rest).map(|()| lines)
+    let (header, bases) = (split_off_line(&mut rest)?, split_off_bases(&mut rest)?);
+    let separator = split_off_line(&mut rest)?;
+    // There are as many qualities as bases, so the end of their line need not be searched for.
+    let (qualities, [b'\n', rest @ ..]) = rest.split_at_checked(bases.len())? else { return None };
+    let is_ordinary = header.starts_with(b"@") && separator.starts_with(b"+") && junk::are_graphic(qualities);
+    is_ordinary.then(|| *text = rest).map(|()| [header, bases, separator, qualities])
 }
 
 /// The two lines of the record that `text` begins with, if they end in LF alone, and another record follows.
 #[inline(always)]
 fn split_off_fasta_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
     let mut rest = *text;
-    let lines @ [_, bases] = [split_off_line(&mut rest)?, split_off_line(&mut rest)?];
-    (junk::are_letters(bases) && rest.starts_with(b">")).then(|| *text = rest).map(|()| lines)
+    let lines = [split_off_line(&mut rest)?, split_off_bases(&mut rest)?];
+    rest.starts_with(b">").then(|| *text = rest).map(|()| lines)
+}
+
+/// The first line of `text`, if it has only letters.
+#[inline(always)]
+fn split_off_bases<'a>(text: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let line = &text[..memchr(b'\n', text)?];
+    *text = &text[line.len() + 1..];
+    junk::are_letters(line).then_some(line)
 }
 
 /// The first line of `text`, unless it ends in a blank, or has a CR or a zero byte.

@@ -15,12 +15,26 @@ const STRAY_CR: &str =
 /// Whether every byte is a letter or near one in ASCII, as in almost every sequence. It compiles to vector code.
 #[inline(always)]
 pub fn are_letters(text: &[u8]) -> bool {
-    let is_letter = |byte: &u8| (b'A'..=b'~').contains(byte);
-    let is_clean = |block: &[u8; 32]| block.iter().fold(true, |all, byte| all & is_letter(byte));
-    match text.last_chunk() {
-        Some(last) => text.as_chunks().0.iter().all(is_clean) && is_clean(last),
-        None => text.iter().all(is_letter),
+    are_between(b'A', b'~', text)
+}
+
+/// Whether all of `text` is printable and not blank, as qualities are.
+#[inline(always)]
+pub fn are_graphic(text: &[u8]) -> bool {
+    are_between(b'!', b'~', text)
+}
+
+/// The last block overlaps the one before, since a read is too short to pay for a scalar loop over the remainder.
+#[inline(always)]
+fn are_between(least: u8, most: u8, text: &[u8]) -> bool {
+    let Some(last) = text.last_chunk::<16>() else {
+        return text.iter().all(|byte| (least..=most).contains(byte));
+    };
+    let mut furthest = last.map(|byte| byte.wrapping_sub(least));
+    for block in text.as_chunks::<16>().0 {
+        furthest = std::array::from_fn(|lane| furthest[lane].max(block[lane].wrapping_sub(least)));
     }
+    furthest.into_iter().fold(0, u8::max) <= most - least
 }
 
 /// Why `text` cannot be part of such a line, if it cannot. A name may have any byte but zero and CR: NCBI's have Ctrl-A.
