@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufRead, ErrorKind, Read},
     mem,
+    ops::Range,
     sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
     thread,
     time::Duration,
@@ -17,11 +18,12 @@ const STOP_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// The receiving end. While a pipe is silent it fails with [`ErrorKind::Interrupted`] now and then, so that its
 /// reader can see whether the file is still wanted.
 pub struct ReadAhead {
-    /// An empty buffer is the end. The thread's hanging up is not, since it may have panicked.
-    filled: Receiver<io::Result<Vec<u8>>>,
+    /// Buffers, each with the length of its text. One with none is the end. The thread's hanging up is not, since it may
+    /// have panicked.
+    filled: Receiver<io::Result<(Vec<u8>, usize)>>,
     spent: Sender<Vec<u8>>,
     buffer: Vec<u8>,
-    consumed: usize,
+    unread: Range<usize>,
     has_ended: bool,
 }
 
@@ -32,15 +34,15 @@ impl ReadAhead {
         let ((fill, filled), (spent, empties)) = (mpsc::sync_channel(BUFFERS_AHEAD), mpsc::channel());
         thread::Builder::new().name("read-ahead".into()).spawn(move || {
             let end = open().and_then(|text| pump(text, &fill, &empties));
-            fill.send(end.map(|()| Vec::new())).ok();
+            fill.send(end.map(|()| (Vec::new(), 0))).ok();
         })?;
-        Ok(Self { filled, spent, buffer: Vec::new(), consumed: 0, has_ended: false })
+        Ok(Self { filled, spent, buffer: Vec::new(), unread: 0..0, has_ended: false })
     }
 }
 
 fn pump(
     mut text: Text,
-    fill: &SyncSender<io::Result<Vec<u8>>>,
+    fill: &SyncSender<io::Result<(Vec<u8>, usize)>>,
     empties: &Receiver<Vec<u8>>,
 ) -> io::Result<()> {
     loop {
@@ -55,8 +57,7 @@ fn pump(
             };
         }
         // What came before an error goes first, so that the error is reported at the right line.
-        buffer.truncate(length);
-        if length > 0 && fill.send(Ok(buffer)).is_err() || !outcome? {
+        if length > 0 && fill.send(Ok((buffer, length))).is_err() || !outcome? {
             return Ok(());
         }
     }
@@ -64,19 +65,19 @@ fn pump(
 
 impl BufRead for ReadAhead {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.consumed == self.buffer.len() && !self.has_ended {
-            let next = self.filled.recv_timeout(STOP_CHECK_PERIOD).map_err(|why| match why {
+        if self.unread.is_empty() && !self.has_ended {
+            let (next, length) = self.filled.recv_timeout(STOP_CHECK_PERIOD).map_err(|why| match why {
                 RecvTimeoutError::Timeout => ErrorKind::Interrupted.into(),
                 RecvTimeoutError::Disconnected => io::Error::other("the thread that read it has failed"),
             })??;
-            (self.consumed, self.has_ended) = (0, next.is_empty());
+            (self.unread, self.has_ended) = (0..length, length == 0);
             self.spent.send(mem::replace(&mut self.buffer, next)).ok();
         }
-        Ok(&self.buffer[self.consumed..])
+        Ok(&self.buffer[self.unread.clone()])
     }
 
     fn consume(&mut self, bytes: usize) {
-        self.consumed += bytes;
+        self.unread.start += bytes;
     }
 }
 
