@@ -18,7 +18,7 @@ use super::{
     require,
 };
 use crate::{
-    PackedFor, Packing,
+    PackedFor, Packing, cpu,
     params::{K_MAX, K_MIN},
 };
 
@@ -60,7 +60,11 @@ impl ReadChunk {
     /// Reads the next chunk that has a k-mer, if there is one. A chunk that a job of this `packing` could miscount is
     /// rejected.
     pub fn read(&mut self, part: &mut impl BufRead, k: u32, packing: Packing) -> Result<bool, Fault> {
-        while let Some(&first) = part.fill_buf()?.first() {
+        while let ahead @ &[first, ..] = part.fill_buf()? {
+            // The next chunk then comes from main memory while this one is scanned.
+            for line in (CHUNK_BASES / 4..CHUNK_BASES / 2).step_by(64) {
+                cpu::prefetch(ahead.as_ptr().wrapping_add(line));
+            }
             let (label, length_min) = if first == LABELLED {
                 get_bytes(part, 2, &mut self.packed)?;
                 (ChunkLabel::decode(self.packed[1]), K_MIN)
