@@ -23,7 +23,6 @@ mod bucket;
 mod bucket_probe;
 mod bucket_replies;
 mod checklist;
-mod direct;
 mod error;
 mod finalizations;
 mod folders;

@@ -166,11 +166,7 @@ impl Volume {
             Some(_) => CHUNK_BYTES,
             None => UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX)),
         };
-        if let Some(file) =
-            self.file(key).filter(|_| object.bytes > part_bytes && std::env::var_os("X_DIRECT").is_some())
-        {
-            crate::direct::write(file, object).await?;
-        } else if object.bytes <= part_bytes {
+        if object.bytes <= part_bytes {
             let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
             let _turn = self.writes.acquire().await;
             self.objects.put(&key.path(), payload).await?;

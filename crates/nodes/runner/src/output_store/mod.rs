@@ -378,10 +378,7 @@ impl OutputStore {
     ) -> io::Result<HeldOutput> {
         let (file, offset) =
             self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
-        let memory = self
-            .output_memory
-            .allocate(header.held_bytes())
-            .filter(|_| header.held_bytes() <= LOGGED_BYTES_MAX || std::env::var_os("X_NOMEM").is_none());
+        let memory = self.output_memory.allocate(header.held_bytes());
         Ok(HeldOutput::new(header, file, offset, pieces, memory, &self.index_memory))
     }
 
