@@ -137,8 +137,35 @@ fn a_refused_input_leaves_nothing_behind() {
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
+/// The parser's fast paths take only records that are whole in its buffer.
+fn assert_is_read_alike_whole_and_slowly(text: Vec<u8>) {
+    // The start of a file is always gathered, to tell its format.
+    let text = [vec![b'\n'; 300], text].concat();
+    let (bytes, copy) = (text.len() as u64, text.clone());
+    let slow = InputFile::seekable("reads", bytes, move |_| Ok(Box::new(Trickle(Cursor::new(copy.clone())))));
+    let [whole, slow] = [file(&text), slow].map(|file| {
+        let parts = std::sync::Mutex::new(Vec::new());
+        let emit = |_, part: Vec<u8>| parts.lock().unwrap().write_all(&part);
+        let summaries = cutter(VERSION, Params::default()).cut(&[file], &CutOptions::new(1000), &emit);
+        (summaries.map_err(|error| error.to_string()), parts.into_inner().unwrap())
+    });
+    assert_eq!(whole, slow);
+}
+
+#[test]
+fn the_fast_paths_overlook_no_wrong_byte_wherever_it_is() {
+    for record in [fastq(), format!(">a\n{READ}\n")] {
+        for at in 0..record.len() {
+            for wrong in *b"\0\n\r >" {
+                let mut text = record.repeat(2).into_bytes();
+                text[at] = wrong;
+                assert_is_read_alike_whole_and_slowly(text);
+            }
+        }
+    }
+}
+
 proptest::proptest! {
-    /// The parser's fast paths take only records that are whole in its buffer.
     #[test]
     fn text_is_read_in_the_same_way_whole_and_a_byte_at_a_time(
         edits in proptest::collection::vec((0..300usize, 0..40usize, "[>@+AN\r\n \t\u{feff}]{0,3}"), 0..4),
@@ -149,17 +176,7 @@ proptest::proptest! {
             let at = at.min(text.len());
             text.splice(at..text.len().min(at + length), other.bytes());
         }
-        // The start of a file is always gathered, to tell its format.
-        let text = [vec![b'\n'; 300], text].concat();
-        let (bytes, copy) = (text.len() as u64, text.clone());
-        let slow = InputFile::seekable("reads", bytes, move |_| Ok(Box::new(Trickle(Cursor::new(copy.clone())))));
-        let [whole, slow] = [file(&text), slow].map(|file| {
-            let parts = std::sync::Mutex::new(Vec::new());
-            let emit = |_, part: Vec<u8>| parts.lock().unwrap().write_all(&part);
-            let summaries = cutter(VERSION, Params::default()).cut(&[file], &CutOptions::new(1000), &emit);
-            (summaries.map_err(|error| error.to_string()), parts.into_inner().unwrap())
-        });
-        assert_eq!(whole, slow);
+        assert_is_read_alike_whole_and_slowly(text);
     }
 
     #[test]
