@@ -6,7 +6,7 @@
   seal's items, cipher or rules were relaxed.
 - **Result.** Notaries use 14% less CPU, and the reference 20% less. So **the trusted share rose, from 0.74 to 0.83, and its target of 0.5 is
   missed.** At 2x coverage the grid went from 1.34 to 1.12 times KMC, **and misses 1.0.**
-- **Status.** Current.
+- **Status.** Current. [A third round](#a-third-round) has later figures.
 
 ## Whole jobs
 
@@ -91,3 +91,30 @@ Outputs always go to scratch files, and only their offsets are kept. We did not 
 | `--memory 64MB`, and so one thread | 14.0 | 57 |
 
 It keeps 3.9 of 4 cores busy. We did not measure it on more.
+
+## A third round
+
+**At full size, mapping and reducing take 0.59 of what they did in 17413444, for an aim of 0.6.** But [the joint seal](joint-seal.md) has moved work from
+reducers to graph tasks, and with those it is 0.71.
+
+| CPU-ns a base: median and worst of three | 17413444 | 63a87016 |
+|---|---|---|
+| Map: `one_mapper`, on 4.8 of 9,600 Gbases | 9.5 (13.7) | 4.8 (7.5) |
+| Reduce: `full_buckets 9600000000000 64` | 9.3 (14.7) | 6.2 (7.7) |
+| Graph | 1.2 (2.0) | 3.2 (4.1) |
+| Seals | 2.7 (4.7) | 1.8 (2.7) |
+
+The two builds ran [at the same time on one core](seal-loops.md#timing-on-a-busy-machine) of a busy machine. So did those below, seven times each, with the `stages` example on 450 Mbases of `natural` reads.
+
+We hoped to find a loop that stalls, and found none. No line has over 2% of that profile, and no file over 8%.
+
+| Change | Its own gain | |
+|---|---|---|
+| The parser checks bases with one running maximum, and takes the qualities' length from the bases | 15% of cutting, which is 0.13 ns | Kept |
+| A part's next chunk is prefetched | 1% of the tally, and less of the mapper | Kept |
+| Buffers that are read ahead are not cleared again | Clearing had 2% of the client's profile. Not timed alone | Kept |
+| AVX-512's later extensions: bit counts, byte shuffles, GFNI | 1% at most, but 5% of a graph task and 2% of the seals | Not worth a fifth copy of the code |
+| The hash table selects on an empty slot, instead of storing its key at 0 | Reducers 1% slower | |
+| 16 slots for a key, not 8 | Reducers 2% slower | |
+| Partitions of half the size, with a reducer's passes of 192 KiB | None | |
+| Insertion, for records that the radix sort leaves nearly in place | Under 1% | |

@@ -2,7 +2,7 @@
 
 - **Problem.** 20 TB needs about 330 notaries of one core, for their disks. But 128 idle ones used 5.8 cores, 200 filled all eight, and taking in a base cost 28 ns on 128, against 3.6 on three.
 - **Decision.** A notary pings another only for a reason, and asks only the likely holders for what may not exist. It surveys only the names that it could have to hold, and those who ask it at about the same time share one listing.
-- **Result.** On separate machines, a terabyte cost [322 notaries no more CPU than 16](runs/twenty-terabytes.md#the-runs). The 128 on one machine were not measured again.
+- **Result.** On separate machines, a terabyte cost [322 notaries no more CPU than 16](runs/twenty-terabytes.md#the-runs). [On one machine](#128-on-one-machine), 128 take in a base for 5.6 ns, and use 1.3 cores when idle, which misses the aim of one.
 - **Status.** Current.
 
 ## What grew
@@ -52,6 +52,19 @@ One survey of a running job with 750,000 objects on 250 notaries, all in one pro
 | With it | 4.4, 2.5, 2.8 | 2.9, 1.9, 2.1 |
 
 Before, nearly all of that was the one notary's, in loops that gave way to nothing, so on one core it would have fallen silent, and set off the next survey on its return. The objects were packed, so listing folders is not in these figures.
+
+## 128 on one machine
+Three fresh grids of each build, alternately, on eight cores of a busy machine, with no workers. Each idled for 20 s, of which the last ten were measured, and then took 2 Gbases in eight gzip files.
+
+| Median and worst | 17413444 | Now | Aim |
+|---|---|---|---|
+| Idle, cores in all | 5.2 (6.1) | **1.3 (1.4)** | 1 |
+| Intake, the notaries' ns a base | 14.2 (16.8) | 5.6 (5.7) | 7 |
+| Gbases a second | 0.46 (0.39) | 0.91 (0.90) | |
+
+Three uploads in a row to a grid that had only just started took a median of 7.9 ns. The 28 above was measured in that way.
+
+An idle notary sends about 70 packets a second, where it sent 540. Its profile is waking up and sending, and none of our functions has over 2%. Less would take fewer pings and self-checks, and so find faults later. We left them.
 
 ## What still grows
 - A survey, a start and the sweep after a fault each cost one request for every notary.

@@ -4,7 +4,7 @@
 - **Decision.** Copy large objects between notaries over TLS on TCP instead of QUIC. Start small Raft batches 25 ms apart, so that each holds more commands.
 - **Result.** These two took the share from 0.41 to 0.34. With spot checks it was 0.23 to 0.24 on one machine and 0.32 on another, so the target counts as
   missed.
-- **Status.** The batches are current, and [HTTPS](store-over-https.md) has replaced the tunnel. [copies.md](copies.md) and [kernel-cpu.md](kernel-cpu.md) have later figures, and [memory.md](memory.md) limits the
+- **Status.** The batches are current, and [HTTPS](store-over-https.md) has replaced the tunnel. [copies.md](copies.md), [kernel-cpu.md](kernel-cpu.md) and [the last section](#the-page-cache-and-page-faults) have later figures, and [memory.md](memory.md) limits the
   allocator's arenas.
 
 In `lab bench local` the coordinators and notaries should together use a quarter of KMC's CPU. They used 0.44 to 0.50.
@@ -82,3 +82,34 @@ limited them after all.
 
 A test failed when a tunnel admitted any key, and when large objects stopped asking for one. The fault test's partitions cut only
 UDP, and tunnels use TCP. But no tunnel is opened to a notary that misses its pings, so a partition still stops copies, up to four seconds later.
+
+## The page cache and page faults
+
+A later round looked for what is left outside the kernels and seals. **It found little, and all these aims are missed.** The builds ran alternately on eight cores of a busy machine, and every
+root was right. The jobs of 2 Gbases have `natural` reads, three notaries and eight workers.
+
+| Median and worst of three | 17413444 | With [the third round](kernel-cpu.md#a-third-round) | Aim |
+|---|---|---|---|
+| 2 Gbases in eight gzip files: notaries, ns a base | 5.5 (6.5) | 5.2 (5.5) | 0.7 of the old |
+| Workers | 12.6 (14.7) | 11.0 (13.2) | 0.7 of the old |
+| Client | 1.8 (2.7) | 2.1 (2.2) | |
+| `lab bench local`, seeds 81 to 83: `cpu_vs_kmc` | 0.71 (0.77) | 0.68 (0.69) | 0.5 |
+| Trusted share, plain | 0.93 (0.94) | 0.84 (0.86) | 0.65 |
+| Trusted share, gzip | 0.79 (0.82) | 0.74 (0.78) | 0.65 |
+
+One pipe of FASTQ now uploads 0.64 Gbases a second (worst 0.58), against 0.40 (0.19). SHA-256 on one core allows 0.79.
+
+In the first profile, getting fresh pages was a quarter of the notaries' and the client's CPU, and a sixth of the workers'. We took that for the largest gap, and were wrong: that profile was taken at a load of 190.
+On the same machine at a load of 25, the notaries' system time was 1.2 ns and not 3.0, and the workers' 1.5 and not 3.8. Each trial below has five alternate runs. Commit 914cf7da has the code.
+
+| Trial | ns a base, without and with it | Why it is not kept |
+|---|---|---|
+| The store writes with `O_DIRECT` | Three notaries: 5.69, 5.64. Six: 6.76, 6.96 | Workers soon ask for each part, which must then be read from the disk. Only an upload alone gained: 7.9 and 6.5 on 128 notaries, one grid each |
+| A worker keeps outputs of over 256 KiB only on disk | Workers: 13.19, 13.34 | Its page faults rose by a quarter |
+| glibc keeps freed blocks of up to 32 MiB, set by `GLIBC_TUNABLES` | Notaries: 5.69, 5.54. Workers: 13.19, 12.99 | Within the noise, and each arena may keep 64 MiB while idle |
+| Both, with one arena | Notaries: 5.69, 5.43. Workers: 13.19, 12.71 | It halves the workers' page faults, which saves 0.3 ns of system time. That is too little for one lock on all allocation |
+
+**What stands in the way.** The reference takes about 11 ns a base, so a share of 0.65 allows 7.3, where plain reads take 9.5. SHA-256 is 1.3 of that, and at its limit. The tally and the seals are 3.6,
+and the coordinators 1.1. That would leave 1.3 for reading, parsing, hashing, sending and storing, which take 3.5. Against KMC, the reference alone is 0.30, the trusted nodes 0.22 and the client 0.06.
+
+Not tried: having a worker ask a notary that holds the part. It asks its own, which otherwise fetches the part into a scratch file first. With three notaries that is a quarter of the parts, and with many nearly all.
