@@ -184,11 +184,19 @@ pub(crate) fn halved_for(state: &State, job: &Job, failed: &AttemptState) -> Opt
 pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> bool {
     let pieces_bytes =
         |worker: &RunnerState| divisible_stages(job).map(|it| worker.held_bytes_of(job.id, it)).max();
+    // A reducer that is still fetching may wait for this very mapper, and then never gives its room back.
+    let may_await_it = |other: &&AttemptState| {
+        other.job == job.id
+            && job.pipeline.shuffled_from(other.task.stage) == Some(failed.task.stage)
+            && other.fetched.is_none()
+    };
     let avoided = &state.task(job.id, failed.task).avoided;
     let may_fit = |worker: &RunnerState| {
+        let waiting = worker.attempts.iter().map(|id| &state.attempts[id]).filter(may_await_it);
+        let staying_bytes = waiting.map(|it| it.cost.disk).chain(pieces_bytes(worker));
         worker.id() != failed.runner
             && !avoided.contains(&worker.principal())
-            && pieces_bytes(worker).unwrap_or(0).saturating_add(failed.cost.disk) <= worker.disk_bytes
+            && staying_bytes.fold(failed.cost.disk, u64::saturating_add) <= worker.disk_bytes
     };
     failed.pool != SlotPool::Notary && state.fleet.ranked(job.id, failed.pool).any(may_fit)
 }

@@ -199,10 +199,10 @@ fn time_with_lost_mappers(percent: u64) -> Duration {
     grid.now()
 }
 
-/// An open bug: see journal/passes.md.
 #[test]
-#[should_panic(expected = "the lost mappers wait for room")]
 fn mappers_that_are_lost_during_a_pass_are_soon_made_again() {
-    let [roomy, tight] = [90, 77].map(time_with_lost_mappers);
-    assert!(tight < 3 * roomy, "the lost mappers wait for room: {tight:?}, and not {roomy:?}");
+    let roomy = time_with_lost_mappers(90);
+    for tight in [39, 54, 72, 77].map(time_with_lost_mappers) {
+        assert!(tight < 2 * roomy, "the lost mappers wait for room: {tight:?}, and not {roomy:?}");
+    }
 }
