@@ -27,6 +27,7 @@ mod error;
 mod finalizations;
 mod folders;
 mod format;
+mod fresh_copies;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod garbage;
