@@ -21,7 +21,8 @@ use crate::{
 pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> bool {
     let Some(stage) = job.pipeline.shuffled_from(reducers) else { return false };
     let mappers = job.pipeline.stage(stage).tasks;
-    let holders = job.expected_tasks(stage).min(state.fleet.ranked(job.id, SlotPool::Narrow).len() as u32);
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().min(workers_max(state, job, stage));
+    let holders = job.expected_tasks(stage).min(workers as u32);
     // Two reducers for every three holders let fast holders run well ahead of slow ones.
     let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
     let soft = state.stage(job.id, stage);
@@ -33,8 +34,7 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
     let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
-    !has_tiny_pieces(state, job, stage)
-        && soft.demand.readers >= window
+    soft.demand.readers >= window
         && lacking >= u64::from(window) * u64::from(soft.available)
 }
 
@@ -66,17 +66,23 @@ pub(crate) fn has_tiny_pieces(state: &State, job: &Job, stage: u8) -> bool {
     estimate::output_bytes(state, job, stage) < TINY_PIECE_BYTES * u64::from(reducers)
 }
 
-/// Whether as many workers have the stage's tasks as the shuffle is worth. Beyond the square root of its bytes over those
+/// Whether as many workers have the stage's tasks as its shuffle is worth.
+pub(crate) fn has_enough_workers(state: &State, job: &Job, stage: u8) -> bool {
+    let mappers = job.pipeline.shuffled_from(stage).or(job.feeds_a_shuffle(stage).then_some(stage));
+    mappers.is_some_and(|it| state.stage(job.id, stage).given.len() >= workers_max(state, job, it))
+}
+
+/// How many workers a shuffle is worth on each side. Beyond the square root of its bytes over those
 /// of a dial, one more would cost each on the other side more in dials than it took over from them.
 ///
 /// A user's own modules may compute for hours on a few bytes, and so are never crowded together.
-pub(crate) fn has_enough_workers(state: &State, job: &Job, stage: u8) -> bool {
-    let mappers = job.pipeline.shuffled_from(stage).or(job.feeds_a_shuffle(stage).then_some(stage));
-    let Some(mappers) = mappers.filter(|_| job.pipeline.program.attachments.is_empty()) else { return false };
+fn workers_max(state: &State, job: &Job, mappers: u8) -> usize {
+    if !job.pipeline.program.attachments.is_empty() {
+        return usize::MAX;
+    }
     let bytes =
         estimate::output_bytes(state, job, mappers).saturating_mul(job.expected_tasks(mappers).into());
-    state.stage(job.id, stage).given.len()
-        >= SHUFFLE_WORKERS_MIN.max((bytes / (2 * DIAL_BYTES)).isqrt() as usize)
+    SHUFFLE_WORKERS_MIN.max((bytes / (2 * DIAL_BYTES)).isqrt() as usize)
 }
 
 /// Whether a notary should run a reducer that has to be run again, because the job has little else to wait for.
