@@ -27,12 +27,13 @@ impl ResourceNeeds {
         workload.notary_cpu_s = state.jobs[&job.id].notary_cpu.as_secs_f64();
         (workload.slowest_line_s, workload.departures) = (slowest_line_s(state, job), state.fleet.departures);
         let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
+        let mut core_s_per_byte = 0.0;
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
             let bytes = stage.bytes(read);
             // Whatever holds a task up, holds up its readers too.
             share_held_up = stage.share_waiting().max(share_held_up);
             workload.add_transfers(&stage, bytes, share_held_up);
-            workload.add_computing(&stage);
+            core_s_per_byte = workload.add_computing(&stage, core_s_per_byte * read) / read.max(1.0);
             workload.add_last_task(&stage, bytes);
             workload.passes = stage.passes().or(workload.passes);
             read = bytes.forwarded;
@@ -52,12 +53,7 @@ impl ResourceNeeds {
             self.bytes_moved += bytes * share_done;
         };
         match stage.job.pipeline.producer_stage(stage.stage) {
-            None => transfer(
-                &[Resource::NotariesOutbound],
-                read,
-                stage.share(stage.job.counts(stage.stage).current),
-                0.0,
-            ),
+            None => transfer(&[Resource::NotariesOutbound], read * stage.runs(), stage.share_run(), 0.0),
             Some(producers) => {
                 transfer(&[Resource::WorkerUplinks], read, stage.share_fetched(producers), 0.0)
             }
@@ -99,19 +95,22 @@ impl ResourceNeeds {
         self.repair_s += exposure * (each_s(fetched + written) + compute_s + FRESH_ATTEMPT_MIN.as_secs_f64());
     }
 
-    /// A stage's computing is unknown, and left out, until one of its tasks has finished.
-    fn add_computing(&mut self, stage: &StageProgress) {
+    /// Returns the seconds of one run of all the stage's tasks. Until one has finished, those are `assumed_s`.
+    fn add_computing(&mut self, stage: &StageProgress, assumed_s: f64) -> f64 {
         let StageProgress { state, job, stage: at } = *stage;
         let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
         let soft = state.stage(job.id, at);
         // Runners say nothing of tasks that take next to no time.
         let (computed, runs) = soft.computed;
-        let each = if computed.is_zero() { soft.shortest_time.unwrap_or_default() } else { computed / runs };
-        let all_s = f64::from(plan.tasks) * each.as_secs_f64();
-        self.add(Resource::WorkerCores, all_s, stage.share(counts.current), 0.0);
+        let each = if computed.is_zero() { soft.shortest_time } else { Some(computed / runs) };
+        // One stage of a user's says nothing of the next.
+        let assumed_s = if state.jobs[&job.id].has_user_kernels { 0.0 } else { assumed_s };
+        let all_s = each.map_or(assumed_s, |each| f64::from(plan.tasks) * each.as_secs_f64());
+        self.add(Resource::WorkerCores, all_s * stage.runs(), stage.share_run(), 0.0);
         if let ProofMethod::FullAudit(auditors) = plan.proof_method {
             self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven), 0.0);
         }
+        all_s
     }
 }
 
@@ -178,6 +177,18 @@ impl StageProgress<'_> {
         let reducers = self.job.pipeline.consumers(TaskId::new(self.stage, 0)).len() as u32;
         let present = pass.reducers.among(reducers);
         Some([present.end, reducers - present.end].map(|it| f64::from(it) / present.len().max(1) as f64))
+    }
+
+    /// How often each of its tasks is run: a mapper once for each pass.
+    fn runs(&self) -> f64 {
+        self.passes().map_or(1.0, |[begun, left]| begun + left)
+    }
+
+    /// The share of all those runs that is over.
+    fn share_run(&self) -> f64 {
+        let unmade = self.state.stage(self.job.id, self.stage).pass.unmade.len() as u32;
+        let present = self.share(self.job.counts(self.stage).current.saturating_sub(unmade));
+        self.passes().map_or(present, |[begun, left]| (begun - 1.0 + present) / (begun + left))
     }
 
     fn share(&self, tasks: impl Into<f64>) -> f64 {

@@ -3,7 +3,11 @@
 //! Closing an upload confirms every part. Reading both copies of each took a quarter as long as the upload itself.
 //! A copy that rots in so short a time, with no sign in the file system, is found by its first reader.
 
-use std::{fs, path::PathBuf, time::{Duration, SystemTime}};
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use moka::future::Cache;
 

@@ -84,6 +84,12 @@ struct Options {
     /// Each notary's link, in Mbit/s
     #[arg(long)]
     notary_mbit: Option<f64>,
+    /// Each notary's cores
+    #[arg(long)]
+    notary_cores: Option<u32>,
+    /// The median worker's link each way, in Mbit/s
+    #[arg(long)]
+    worker_mbit: Option<f64>,
     /// Submits a job of 1 MB after this many seconds
     #[arg(long)]
     small_job_at: Option<f64>,
@@ -195,6 +201,10 @@ impl Options {
         if let Some(mbit) = self.notary_mbit {
             (profile.notary.down_mbit, profile.notary.up_mbit) = (mbit, mbit);
         }
+        if let Some(mbit) = self.worker_mbit {
+            (profile.worker.down_mbit, profile.worker.up_mbit) = (mbit, mbit);
+        }
+        profile.notary.cores = self.notary_cores.unwrap_or(profile.notary.cores);
         profile.link_spread = self.link_spread.unwrap_or(profile.link_spread);
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);

@@ -34,8 +34,7 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
     let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
-    soft.demand.readers >= window
-        && lacking >= u64::from(window) * u64::from(soft.available)
+    soft.demand.readers >= window && lacking >= u64::from(window) * u64::from(soft.available)
 }
 
 /// What a reducer must leave of a worker's disk to the mappers that have yet to start, or were lost. It could not finish without them.
