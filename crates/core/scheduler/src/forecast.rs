@@ -106,6 +106,7 @@ impl Forecaster {
             (scarcest.left_s + left * idle_s / begun + tail_s).ceil() as u64
         };
         let eta_s = eta_s(&usages, workload.slowest_line_s, tail_s);
+        if crate::off(40) && self.previous.as_ref().is_some_and(|p| p.0.as_secs()/100 != now.as_secs()/100) { println!("  @{} eta {eta_s:?} slow {:.0} tail {:.0} rep {:.0}*{chance:.1} {:?} in {:?}", now.as_secs(), workload.slowest_line_s, workload.tail_s, workload.repair_s, usages.iter().map(|u| format!("{:.0}/{:.0}/{:.0} u{:.2} p{:.2}",u.done_s,u.left_s,u.held_up_s,u.utilization,u.peak_utilization)).collect::<Vec<_>>(), workload.items(Resource::NotariesInbound).iter().map(|i|format!("{:.1e}*{:.2}",i.size,i.share_done)).collect::<Vec<_>>()); }
         self.latest = Some(Forecast {
             work_done_percent: work_done_percent(&usages),
             eta_s: eta_s.map(|eta_s| workload.passes.zip(scarcest).map_or(eta_s, in_passes)),

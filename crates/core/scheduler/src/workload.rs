@@ -104,7 +104,7 @@ impl ResourceNeeds {
         let (computed, runs) = soft.computed;
         let each = if computed.is_zero() { soft.shortest_time } else { Some(computed / runs) };
         // One stage of a user's says nothing of the next.
-        let assumed_s = if state.jobs[&job.id].has_user_kernels { 0.0 } else { assumed_s };
+        let assumed_s = if crate::off(24) || state.jobs[&job.id].has_user_kernels { 0.0 } else { assumed_s };
         let all_s = each.map_or(assumed_s, |each| f64::from(plan.tasks) * each.as_secs_f64());
         self.add(Resource::WorkerCores, all_s * stage.runs(), stage.share_run(), 0.0);
         if let ProofMethod::FullAudit(auditors) = plan.proof_method {
@@ -225,8 +225,12 @@ impl StageProgress<'_> {
         } else {
             counts.stored
         };
-        let being_read =
-            soft.running.saturating_sub(soft.making).min(counts.current.saturating_sub(finished));
+        // A joint seal is an attempt at its sealer's stage, and reads all that one's members.
+        let sealer = job.pipeline.joint_sealer(TaskId::new(stage, 0));
+        let readers = sealer.map_or(soft, |sealer| state.stage(job.id, sealer.stage));
+        let outputs_each = sealer.map_or(1, |sealer| job.pipeline.consumers(sealer).len() as u32);
+        let being_read = readers.running.saturating_sub(readers.making).saturating_mul(outputs_each);
+        let being_read = being_read.min(counts.current.saturating_sub(finished));
         let awaited: f64 = soft.demand.active().map(|output| soft.demand.of(output).claimed()).sum();
         self.share(f64::from(finished) + (f64::from(being_read) - awaited).max(0.0))
     }

@@ -11,7 +11,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, eviction, needs, outsized};
+use super::{estimate, eviction, needs, outsized, reach};
 use crate::{
     ProposalId,
     params::{AUDIT_RATE, MISSING_FROM_DRAW_ONE_IN, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS},
@@ -57,7 +57,7 @@ pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) ->
 pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
-        AuditPolicy::Weighted if is_worth_auditing_all(state, job, id.stage) => 1.0,
+        AuditPolicy::Weighted if !crate::off(25) && is_worth_auditing_all(state, job, id.stage) => 1.0,
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
     };
@@ -94,7 +94,7 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
         sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
     };
     let drawn = draw_from(state.fleet.eligible_accounts());
-    let is_able = |account: &AccountId| !cannot_run(state, job, *account);
+    let is_able = |account: &AccountId| !cannot_run(state, job, *account) && !(crate::off(26) && would_burden_notaries(state, job, id, *account));
     if is_proof(job, id) || drawn.iter().all(is_able) {
         return drawn;
     }
@@ -104,6 +104,14 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
 /// Whether audits are what proves this task, and not just a sample.
 fn is_proof(job: &Job, id: TaskId) -> bool {
     matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(1..))
+}
+
+/// Whether the account could get a mapper's input only over the notaries' link, where that is scarce and first tries wait for it.
+fn would_burden_notaries(state: &State, job: &Job, id: TaskId, account: AccountId) -> bool {
+    job.feeds_a_shuffle(id.stage)
+        && !reach::is_passing_cheap(state)
+        && !reach::needs_everybody(state, job)
+        && !state.fleet.of_account(account).any(RunnerState::is_connectable)
 }
 
 /// Whether the account has workers here, and none of them can run the job.

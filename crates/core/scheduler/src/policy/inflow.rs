@@ -25,7 +25,7 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
 /// The bytes a second that a notary's attempt of this age counts for. A read that has lasted long cannot have been fast,
 /// so holders who stall soon stand in nobody's way.
 pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind, age: Duration) -> u64 {
-    if !is_ordered_read(kind) || !state.throughput.fleet().is_notary_link_scarce() {
+    if crate::off(20) || !is_ordered_read(kind) || !state.throughput.fleet().is_notary_link_scarce() {
         return 0;
     }
     let bytes = bytes_read(state, job, task, kind) as f64;

@@ -201,7 +201,7 @@ impl<'a> PlacementSearch<'a> {
             // One liar breaks a joint seal, so its members are not spread among many workers.
             if job.pipeline.joint_sealer(task).is_some() {
                 u32::MAX
-            } else if send_s > estimate::compute_s(state, job, task.stage) {
+            } else if !crate::off(16) && send_s > estimate::compute_s(state, job, task.stage) {
                 OVERCOMMIT_FOR_LOCALITY
             } else {
                 1
@@ -299,7 +299,7 @@ impl<'a> PlacementSearch<'a> {
 
     fn earliest(&self, mut runners: impl Iterator<Item = &'a RunnerState>) -> Option<&'a RunnerState> {
         let first = runners.next()?;
-        if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate() {
+        if !crate::off(17) && (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate() {
             return Some(first);
         }
         let compute_s = estimate::compute_s(self.state, self.job, self.task.stage);
@@ -320,7 +320,7 @@ impl<'a> PlacementSearch<'a> {
         // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
         let shuffle_s = if pool == SlotPool::Wide { state.throughput.fleet().unsent_s } else { 0.0 };
         // A newcomer looks idle, but its line may turn out to be very slow.
-        let doubt = if state.throughput.awaits_timing(runner) { RETIMED_IF_SLOWER_BY } else { 1.0 };
+        let doubt = if !crate::off(18) && state.throughput.awaits_timing(runner) { RETIMED_IF_SLOWER_BY } else { 1.0 };
         let rate = runner.uplink.share_rate() / doubt;
         let reducers_bytes = f64::from(runner.load(SlotPool::Wide)) * self.cost.uplink as f64;
         let reducers_s = if pool == SlotPool::Wide { reducers_bytes / rate } else { 0.0 };

@@ -17,7 +17,7 @@ use crate::{
 /// Whether the job cannot do without the workers that are not connectable, as in a grid of three friends.
 pub(crate) fn needs_everybody(state: &State, job: &Job) -> bool {
     let workers = state.fleet.head_count(job.id);
-    workers.connectable * CONNECTABLE_ONE_IN_MIN < workers.in_good_standing.max(1)
+    crate::off(19) || workers.connectable * CONNECTABLE_ONE_IN_MIN < workers.in_good_standing.max(1)
 }
 
 /// Whether the notaries' links have room to pass pieces on: they are wider than all the uplinks that fill them.

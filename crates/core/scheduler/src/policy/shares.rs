@@ -26,7 +26,7 @@ pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
     (job.feeds_a_shuffle(stage) || job.pipeline.shuffled_from(stage).is_some())
         && state.throughput.fleet().are_the_limit
         && send_s * estimate::rounds(state, job, stage) > state.rate_window().as_secs_f64()
-        && send_s > estimate::compute_s(state, job, stage)
+ && !crate::off(14) && !(crate::off(15) && !job.feeds_a_shuffle(stage))       && send_s > estimate::compute_s(state, job, stage)
 }
 
 /// Whether a worker may have one more of the stage's first tries.
@@ -39,10 +39,10 @@ pub(crate) fn has_quota(
 ) -> bool {
     let is_timing =
         state.throughput.awaits_timing(worker) && state.now < state.jobs[&job.id].opened + TIMING_TIMEOUT;
-    let at_once = if is_timing {
+    let at_once = if !crate::off(13) && is_timing {
         // It may turn out to deserve no more.
         1
-    } else if job.feeds_a_shuffle(stage) {
+    } else if !crate::off(11) && job.feeds_a_shuffle(stage) {
         // Mappers that shared a downlink would all finish late, and leave the uplink idle until then.
         MAPPERS_AT_ONCE
     } else {
@@ -74,7 +74,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
     };
     let dialled_by = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
     // A reducer that starts before a holder has made all its mappers dials it again.
-    let dials = (2 * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
+    let dials = ((if crate::off(12) { 0 } else { 2 }) * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
     let at = |level| Apportionment { level, dials };
     let queued = state.stage(job.id, stage).queued;
     let room = |level, line: &Line| f64::from(quota(at(level), line).saturating_sub(line.given));

@@ -24,13 +24,13 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().min(workers_max(state, job, stage));
     let holders = job.expected_tasks(stage).min(workers as u32);
     // Two reducers for every three holders let fast holders run well ahead of slow ones.
-    let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
+    let window = REDUCER_WINDOW_MIN.max((if crate::off(9) { holders } else { (if crate::off(10) { holders*2 } else { holders*2/3 }) }));
     let soft = state.stage(job.id, stage);
     // While the input is slow to leave the notaries, holders have only part of their shares, and need more readers to stay busy.
     let links = state.throughput.fleet();
     let is_input_slow =
         !job.is_every_task(stage, job.counts(stage).committed) && 2.0 * links.total_rate > links.notary_rate;
-    let window = if is_input_slow { 2 * window } else { window };
+    let window = if !crate::off(8) && is_input_slow { 2 * window } else { window };
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
     let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
@@ -125,7 +125,7 @@ pub(crate) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> 
     let (tasks, counts, soft) =
         (job.pipeline.stage(stage).tasks, job.counts(stage), state.stage(job.id, stage));
     let few = tasks / RESCUED_ONE_IN;
-    if soft.queued > 0 || tasks - counts.current > few || counts.adjudicated + soft.adjudicating >= few {
+    if crate::off(7) || soft.queued > 0 || tasks - counts.current > few || counts.adjudicated + soft.adjudicating >= few {
         return None;
     }
     let [read, written] =

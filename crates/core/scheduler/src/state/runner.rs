@@ -223,7 +223,7 @@ impl RunnerState {
     pub fn slots(&self, pool: SlotPool) -> u32 {
         match pool {
             SlotPool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
-            SlotPool::Wide => self.credible_cores() * REDUCERS_PER_CORE,
+            SlotPool::Wide => self.credible_cores() * (if crate::off(23) { ATTEMPTS_PER_CORE } else { REDUCERS_PER_CORE }),
             SlotPool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
         }
     }

@@ -185,7 +185,7 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
             uplink.is_seen_by_readers = true;
             // Readers may be its friends, or may have got the bytes elsewhere.
             let most = uplink.timed_rate().map_or(f64::INFINITY, |timed| timed * TIMING_TOLERANCE);
-            let weight = if uplink.timed_rate().is_some() { TIMED_RATE_SMOOTHING } else { RATE_SMOOTHING };
+            let weight = if !crate::off(22) && uplink.timed_rate().is_some() { TIMED_RATE_SMOOTHING } else { RATE_SMOOTHING };
             let sampled = sample.bytes_per_second.min(most);
             uplink.record = Some((record + weight * (sampled - record), state.now));
         }

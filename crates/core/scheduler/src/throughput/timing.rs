@@ -29,7 +29,7 @@ pub(crate) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeI
     for (worker, notary) in overdue.map(|(&worker, timing)| (worker, timing.notary)).collect::<Vec<_>>() {
         finish(state, notary, worker, None);
     }
-    if is_worth_timing(state, ledger) {
+    if !crate::off(21) && is_worth_timing(state, ledger) {
         start_timings(state, reviewed);
     }
     state.throughput.is_timing = !state.throughput.timings.is_empty();

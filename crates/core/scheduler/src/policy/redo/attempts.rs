@@ -93,7 +93,7 @@ fn is_too_early_for_a_notary(state: &State, job: &Job, id: TaskId, waited: Durat
 fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
     let unfinished = tasks - job.counts(stage).current;
-    if job.is_open() || unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
+    if crate::off(1) || job.is_open() || unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
         return 0.0;
     }
     let run_time = soft.run_time.get().unwrap_or_default();
@@ -124,7 +124,8 @@ pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &Attemp
 /// so busy uplinks cannot then be why this one is slow. TCP's RACK detects lost packets in the same way.
 pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
     let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
-    attempt.is_overtaken
+    if crate::off(2) {return false}
+ attempt.is_overtaken
         || attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
 }
 

@@ -21,8 +21,8 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     if wanted == 0.0
         || state.stage(job.id, redone.stage).queued > 0
         || state.throughput.fleet().idle == 0
-        || estimate::is_congested(state, job, id.stage)
-        || estimate::are_readers_the_cause(state, job, id)
+        || !crate::off(5) && estimate::is_congested(state, job, id.stage)
+        || !crate::off(6) && estimate::are_readers_the_cause(state, job, id)
     {
         return false;
     }
@@ -49,7 +49,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     // What is owed is shared out by rate, so a holder that is known to be far slower than another owes too little to be judged.
     let holders = state.holders(job, id);
     let best_rate = holders.clone().map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
-    holders.filter(|holder| holder.uplink.rate() * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
+    holders.filter(|holder| crate::off(4) || holder.uplink.rate() * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
 }
 
 /// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must
@@ -64,7 +64,7 @@ pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Dur
     let others_s = others * estimate::output_bytes(state, job, stage) as f64
         / f64::from(pieces)
         / (estimate::fresh_uplink(state) * DOWNLINK_WIDTH as f64);
-    waited.as_secs_f64() >= make_s + others_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
+    waited.as_secs_f64() >= make_s + others_s + (if crate::off(3) { 0.0 } else { EVIDENCE_SHARE }) * estimate::transfers_left_s(state, job)
 }
 
 /// Whether an output should be made again because all its holders are silent.
