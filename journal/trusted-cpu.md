@@ -112,4 +112,3 @@ On the same machine at a load of 25, the notaries' system time was 1.2 ns and no
 **What stands in the way.** The reference takes about 11 ns a base, so a share of 0.65 allows 7.3, where plain reads take 9.5. SHA-256 is 1.3 of that, and at its limit. The tally and the seals are 3.6,
 and the coordinators 1.1. That would leave 1.3 for reading, parsing, hashing, sending and storing, which take 3.5. Against KMC, the reference alone is 0.30, the trusted nodes 0.22 and the client 0.06.
 
-Not tried: having a worker ask a notary that holds the part. It asks its own, which otherwise fetches the part into a scratch file first. With three notaries that is a quarter of the parts, and with many nearly all.
