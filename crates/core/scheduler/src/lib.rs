@@ -33,6 +33,7 @@ mod backstop;
 mod events;
 mod forecast;
 mod interface;
+mod meter;
 mod params;
 mod policy;
 mod state;

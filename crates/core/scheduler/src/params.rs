@@ -78,7 +78,7 @@ pub const NOTED_WAITS_MAX: usize = 16_384;
 pub const UNNOTED_ACCOUNTS_ONE_IN: usize = 100;
 pub const NOTE_PERIOD_PER_ACCOUNT: Duration = millis(1);
 
-// Measuring (`state::meter`, `state::demand`).
+// Measuring (`meter`, `state::demand`).
 
 /// A holder's rate is measured over this many heartbeats. Readers report at least once in two.
 pub const RATE_WINDOW_HEARTBEATS: u32 = 5;

@@ -9,7 +9,6 @@ mod fleet;
 mod interruption;
 mod invariants;
 mod job;
-mod meter;
 mod pass;
 mod prefetch;
 mod probation;
@@ -43,7 +42,6 @@ pub(crate) use self::{
     fleet::{FleetCores, FleetState, RunnerRank},
     interruption::Interruption,
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
-    meter::{RateMeter, RateSample, RecentMedian},
     pass::Pass,
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
@@ -57,6 +55,7 @@ pub(crate) use self::{
 pub use self::{admission::WaitReason, waits::Awaited};
 use crate::{
     Effect, Laps, ProposalId, TermStart,
+    meter::RecentMedian,
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
     throughput::Throughput,
 };

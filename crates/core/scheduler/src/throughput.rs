@@ -8,11 +8,11 @@ pub(crate) mod timing;
 mod traffic;
 mod uplink;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::Job;
+use assay_ledger::{AccountId, Job};
 
 #[cfg(test)]
 pub(crate) use self::traffic::SendBacklog;
@@ -20,7 +20,6 @@ pub(crate) use self::{
     traffic::{JobTraffic, StageTraffic, UplinkSharing},
     uplink::{FleetUplinks, UplinkEstimate},
 };
-use crate::state::RunnerState;
 
 /// The measurements, as of the last tick.
 #[derive(Default)]
@@ -28,8 +27,15 @@ pub(crate) struct Throughput {
     fleet: FleetUplinks,
     jobs: BTreeMap<JobId, JobTraffic>,
     /// The timings that are under way, by worker, and whether there were any after the last tick.
-    timings: BTreeMap<NodeId, timing::Timing>,
+    timings: BTreeMap<NodeId, Timing>,
     is_timing: bool,
+}
+
+/// A notary's timing of an uplink, while it is under way.
+struct Timing {
+    notary: NodeId,
+    account: Option<AccountId>,
+    started: Duration,
 }
 
 impl Throughput {
@@ -46,8 +52,8 @@ impl Throughput {
     }
 
     /// Whether uplinks are being timed, and this one has yet to be.
-    pub fn awaits_timing(&self, worker: &RunnerState) -> bool {
-        self.is_timing && worker.uplink.timed.is_none()
+    pub fn awaits_timing(&self, uplink: &UplinkEstimate) -> bool {
+        self.is_timing && uplink.timed.is_none()
     }
 
     pub fn open_job(&mut self, job: &Job) {

@@ -320,7 +320,7 @@ impl<'a> PlacementSearch<'a> {
         // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
         let shuffle_s = if pool == SlotPool::Wide { state.throughput.fleet().unsent_s } else { 0.0 };
         // A newcomer looks idle, but its line may turn out to be very slow.
-        let doubt = if state.throughput.awaits_timing(runner) { RETIMED_IF_SLOWER_BY } else { 1.0 };
+        let doubt = if state.throughput.awaits_timing(&runner.uplink) { RETIMED_IF_SLOWER_BY } else { 1.0 };
         let rate = runner.uplink.share_rate() / doubt;
         let reducers_bytes = f64::from(runner.load(SlotPool::Wide)) * self.cost.uplink as f64;
         let reducers_s = if pool == SlotPool::Wide { reducers_bytes / rate } else { 0.0 };

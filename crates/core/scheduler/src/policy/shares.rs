@@ -37,8 +37,8 @@ pub(crate) fn has_quota(
     shares: Apportionment,
     worker: &RunnerState,
 ) -> bool {
-    let is_timing =
-        state.throughput.awaits_timing(worker) && state.now < state.jobs[&job.id].opened + TIMING_TIMEOUT;
+    let is_timing = state.throughput.awaits_timing(&worker.uplink)
+        && state.now < state.jobs[&job.id].opened + TIMING_TIMEOUT;
     let at_once = if is_timing {
         // It may turn out to deserve no more.
         1

@@ -9,11 +9,12 @@ use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
     Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Place, Principal, SlotPool, Waits,
-    meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
 };
-use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN, stopwatch::Stopwatch};
+use crate::{
+    Outage, forecast::Forecaster, meter::RecentMedian, params::SPECULATION_BUDGET_MIN, stopwatch::Stopwatch,
+};
 
 /// One running job.
 pub(crate) struct JobState {

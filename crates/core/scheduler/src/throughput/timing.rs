@@ -3,24 +3,18 @@
 //! A timing costs a volunteer a few megabytes. So nobody is timed until a job comes that is large enough to gain by it,
 //! and a timing is kept in the ledger for a day. It begins with the job's upload, when the fleet is idle anyway.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use assay_commitment::NodeId;
-use assay_ledger::{AccountId, Command, Job, Ledger, UplinkTiming};
+use assay_ledger::{Command, Job, Ledger, UplinkTiming};
 use assay_protocol::{ToRunner, UPLINK_TIMING_BYTES_MAX};
 
+use super::Timing;
 use crate::{
     ProposalId,
     params::{TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
     state::{RunnerState, SlotPool, State},
 };
-
-/// A notary's timing of an uplink, while it is under way.
-pub(super) struct Timing {
-    notary: NodeId,
-    account: Option<AccountId>,
-    started: Duration,
-}
 
 /// Gives up timings that are overdue, and starts as many of the `reviewed` workers' as the notaries' links have room for.
 pub(crate) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) {

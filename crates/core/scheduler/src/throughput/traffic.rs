@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
 
-use crate::state::{RateMeter, RateSample};
+use crate::meter::{RateMeter, RateSample};
 
 /// The transfers of one job.
 pub(crate) struct JobTraffic {

@@ -5,11 +5,11 @@ use std::time::Duration;
 use assay_ledger::UnixTime;
 
 use crate::{
+    meter::RateMeter,
     params::{
         INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UNDERUSED_BY,
         UPLINK_ASSUMED,
     },
-    state::RateMeter,
 };
 
 /// A worker's uplink, as a notary has timed it and as its readers have seen it. It is kept with its runner, whose rank

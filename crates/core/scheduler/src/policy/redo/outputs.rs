@@ -7,9 +7,10 @@ use assay_ledger::Job;
 
 use super::{has_outlasted, is_worth_redoing, waste_factor};
 use crate::{
+    meter::RateSample,
     params::{CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR},
     policy::{estimate, needs, outsized, seals, shuffle},
-    state::{RateSample, RunnerState, State},
+    state::{RunnerState, State},
 };
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.

@@ -4,11 +4,11 @@
 
 use super::*;
 use crate::{
+    meter::RateSample,
     policy::{
         estimate,
         redo::{attempts, outputs},
     },
-    state::RateSample,
     throughput::{SendBacklog, UplinkSharing},
 };
 
