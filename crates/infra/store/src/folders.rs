@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A second change within the same tick of a file system's clock would not show, and the coarsest ticks are this long.
-pub(crate) const TICK_MAX: Duration = Duration::from_secs(2);
+const TICK_MAX: Duration = Duration::from_secs(2);
 
 /// Syncs the three folders above `path`.
 pub(crate) fn sync_folders(path: &Path) -> io::Result<()> {
@@ -90,24 +90,20 @@ pub(crate) fn folder_digest(job: &Path) -> Option<Hash> {
         }
     }
     states.sort_unstable();
-    states.iter().all(|state| is_at_rest(state, now)).then(|| Hash::of_value("assay folders", &states))
+    let now = now.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+    let is_at_rest = states.iter().all(|&(changed, ..)| changed.abs_diff(now) > TICK_MAX);
+    is_at_rest.then(|| Hash::of_value("assay folders", &states))
 }
 
-/// When a file last changed, which no copy or restore can set, its number and its length.
-pub(crate) type FileState = (Duration, u64, u64);
-
-pub(crate) fn is_at_rest(&(changed, ..): &FileState, now: SystemTime) -> bool {
-    now.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|now| changed.abs_diff(now) > TICK_MAX)
-}
-
+/// When it last changed, which no copy or restore can set, its number and its length.
 #[cfg(unix)]
-pub(crate) fn state(file: &fs::Metadata) -> Option<FileState> {
+fn state(file: &fs::Metadata) -> Option<(Duration, u64, u64)> {
     use std::os::unix::fs::MetadataExt;
     Some((Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32), file.ino(), file.len()))
 }
 
 #[cfg(not(unix))]
-pub(crate) fn state(file: &fs::Metadata) -> Option<FileState> {
+fn state(file: &fs::Metadata) -> Option<(Duration, u64, u64)> {
     let changed = file.modified().ok()?.max(file.created().ok()?);
     Some((changed.duration_since(SystemTime::UNIX_EPOCH).ok()?, 0, file.len()))
 }

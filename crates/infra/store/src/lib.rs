@@ -27,7 +27,6 @@ mod error;
 mod finalizations;
 mod folders;
 mod format;
-mod fresh_copies;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod garbage;

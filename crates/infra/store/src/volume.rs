@@ -23,7 +23,6 @@ use crate::{
     checklist::Checklist,
     error::is_shortage,
     folders::{files_in, remove_unfinished, sync_folders},
-    fresh_copies::FreshCopies,
     given_up::GivenUp,
     health::RepairTrigger,
     multipart::UploadNotes,
@@ -67,7 +66,6 @@ pub(crate) struct Volume {
     collected: Mutex<BTreeSet<JobId>>,
     /// What each of them needed then. That shrinks when its result or its kept input is deleted.
     pub collected_for: Mutex<BTreeMap<JobId, Needed>>,
-    fresh: FreshCopies,
     pub given_up: GivenUp,
     pub shared_lists: SharedLists,
     pub checklist: Checklist,
@@ -123,7 +121,6 @@ impl Volume {
             awaited: Mutex::default(),
             collected,
             collected_for: Mutex::default(),
-            fresh: FreshCopies::default(),
             given_up: GivenUp::default(),
             shared_lists: SharedLists::default(),
             checklist: Checklist::default(),
@@ -179,9 +176,6 @@ impl Volume {
         // A concurrent writer may have made the folders, and not yet synced them.
         if !self.synced.lock().unwrap().contains(&(key.job, key.kind)) {
             self.sync_folders(key).await?;
-        }
-        if let Some(file) = self.file(key) {
-            self.fresh.note(key, file).await;
         }
         Ok(())
     }
@@ -328,11 +322,6 @@ impl Volume {
                 Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(key)),
                 found => Ok(found?.size),
             };
-        }
-        if let Some(file) = self.file(key).filter(|_| !self.is_corrupt(key))
-            && let Some(bytes) = self.fresh.untouched_bytes(key, file).await
-        {
-            return Ok(bytes);
         }
         let object = self.get(key).await?;
         let bytes = object.bytes;
