@@ -3,8 +3,6 @@
 //! Nobody can measure the input until the close, so the job is planned as for a pipe. A source resumes as a submission
 //! does, by cutting its files again and skipping the parts that are saved.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, bail, ensure};
 use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadRoom, UploadSources, UploadedSource};
 use assay_commitment::Hash;
@@ -135,15 +133,15 @@ impl Client {
         }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
-        // The acknowledgement says that all input is stored now, and a source may have finished days ago.
-        let (uploader, mut acks) = (Uploader::new(self, &upload, &ProgressBar::hidden()), BTreeMap::new());
-        for (index, source) in finished.iter().enumerate() {
-            let confirmed = uploader.confirm_all(&source.parts).await.with_context(|| {
-                format!("source {index} is not all stored. If some is lost, run `assay job add {id} --source {index} FILES...` again")
-            })?;
-            acks.extend(confirmed.into_iter().map(|ack| (ack.body.piece, ack)));
-        }
         let names = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
+        // The acknowledgement says that all input is stored now, and a source may have finished days ago.
+        let uploader = Uploader::new(self, &upload, &ProgressBar::hidden());
+        let acks = uploader.confirm_all(&names).await.map_err(|(part, why)| {
+            let index = finished.iter().position(|source| source.parts.contains(&part)).expect("it is a source's");
+            anyhow::Error::from(why).context(format!(
+                "source {index} is not all stored. If some is lost, run `assay job add {id} --source {index} FILES...` again"
+            ))
+        })?;
         let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);

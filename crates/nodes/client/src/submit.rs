@@ -372,7 +372,8 @@ impl Client {
     /// restored from an older backup since.
     async fn submit_if_stored(&self, uploader: &Uploader, submission: &Submission) -> Result<(), Error> {
         let acks = submission.parts.iter().chain(&submission.attachments);
-        match uploader.confirm_all(&acks.map(|ack| ack.body.piece).collect::<Vec<_>>()).await {
+        let names: Vec<_> = acks.map(|ack| ack.body.piece).collect();
+        match uploader.confirm_all(&names).await.map_err(|(_, why)| why) {
             // The upload is no longer open. An earlier try may have made the job, which the coordinators will know.
             Err(Error::Refused(problem)) if matches!(problem.cause, Cause::Conflict | Cause::NotFound) => {}
             confirmed => drop(confirmed?),

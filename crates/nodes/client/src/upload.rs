@@ -23,7 +23,7 @@ use assay_api::{
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{CutError, CutOptions, InputSummary, PartPlace, Program};
-use assay_protocol::StorageAck;
+use assay_protocol::{StorageAck, placement::score};
 use assay_sandbox::StoredSide;
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
@@ -236,10 +236,26 @@ impl Uploader {
         Ok(())
     }
 
-    /// Fresh acknowledgements, in order, of parts that were saved earlier.
-    pub async fn confirm_all(&self, parts: &[PieceRef]) -> Result<Vec<SignedAck>, Error> {
-        let confirmations: Vec<_> = parts.iter().map(|&part| self.confirm(part)).collect();
-        stream::iter(confirmations).buffered(RENEWALS_AT_ONCE).try_collect().await
+    /// Fresh acknowledgements of parts that were saved earlier, or a part for which there is none.
+    ///
+    /// Its holders read each part through. So every notary has a queue of its own, and all disks are busy to the end.
+    pub async fn confirm_all(
+        &self,
+        parts: &[PieceRef],
+    ) -> Result<BTreeMap<PieceRef, SignedAck>, (PieceRef, Error)> {
+        let (notaries, mut queues) = (self.notaries.ids(), BTreeMap::<_, Vec<_>>::new());
+        for &part in parts {
+            let owner = notaries.iter().copied().min_by_key(|&notary| score(notary, part.hash));
+            queues.entry(owner).or_default().push(part);
+        }
+        let each_at_once = (RENEWALS_AT_ONCE / queues.len().max(1)).max(2);
+        let confirm =
+            |part| async move { self.confirm(part).await.map(|ack| (part, ack)).map_err(|why| (part, why)) };
+        let mut confirmations = stream::SelectAll::new();
+        for queue in queues.into_values() {
+            confirmations.push(stream::iter(queue).map(confirm).buffer_unordered(each_at_once));
+        }
+        confirmations.try_collect().await
     }
 
     async fn confirm(&self, part: PieceRef) -> Result<SignedAck, Error> {
