@@ -69,3 +69,7 @@ Two false starts came first. The door refused the job for want of 219 MB, since 
 It cost about 740 core-hours with its start and its check. We have not set the simulator beside these runs.
 So the final scheduler has not run this job, and no build has run it from end to end without help. The ETA was of no use while the job stood still, and the share of work done showed 98% from the middle of the second pass's mapping.
 Notaries of one core often took each other for silent, over 16,000 times, with no harm that we saw. One notary's machine was lost during the check, and the shards that were fetched afterwards were whole.
+
+### 20 TB again
+**Does one build run the job from end to end with no help, on the disks on which it stalled? And is the close still slow?** Only hundreds of notaries' disks can show the second, and only full-size mappers the first.
+It has the same machines and reads, so the root must be the one that was checked. We predict 1,750 s and 600 core-hours, and stop it if nothing is committed or proven for five minutes.

@@ -166,3 +166,8 @@ fn notaries_stay_ready_during_an_upload_over_a_limited_link() {
 fn one_worker_that_loses_udp_does_not_have_the_shuffle_forwarded() {
     play("one-reducer-forwards-the-shuffle", None);
 }
+
+#[test]
+fn no_job_is_acknowledged_whose_input_its_disks_have_silently_damaged() {
+    play("silent-damage", None);
+}
