@@ -85,22 +85,22 @@ pub(crate) fn reading(
         return None;
     }
     let mut reading = ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility);
-    reading.has_vote = has_vote(state, job, task.stage, runner);
+    reading.votes = votes(state, job, task.stage, runner);
     Some(reading)
 }
 
-/// Whether one more reducer on this worker counts towards a quorum of readers. No account has more votes than an even
-/// share of the reducers, however many of them it has been given.
-fn has_vote(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> bool {
-    let Some(account) = worker.account.filter(|_| job.pipeline.shuffled_from(stage).is_some()) else {
-        return true;
-    };
+/// How much one more reducer on this worker counts towards a quorum of readers. Only one pass's reducers can read at a time, so
+/// they have all the votes between them. No account has more than an even share of those, however many it has been given.
+fn votes(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> u32 {
+    let Some((account, mappers)) = worker.account.zip(job.pipeline.shuffled_from(stage)) else { return 1 };
+    let reducers = job.pipeline.stage(stage).tasks;
+    let in_pass = state.stage(job.id, mappers).pass.reducers.among(reducers).len().max(1);
     let attempts = state.fleet.of_account(account).flat_map(|it| &it.attempts).map(|id| &state.attempts[id]);
-    let votes = attempts.filter(|it| {
-        (it.job, it.task.stage) == (job.id, stage) && it.reading.as_ref().is_some_and(|it| it.has_vote)
+    let voters = attempts.filter(|it| {
+        (it.job, it.task.stage) == (job.id, stage) && it.reading.as_ref().is_some_and(|it| it.votes > 0)
     });
-    votes.count()
-        < (job.pipeline.stage(stage).tasks as usize).div_ceil(state.fleet.eligible_accounts().len().max(1))
+    let has_its_share = voters.count() >= in_pass.div_ceil(state.fleet.eligible_accounts().len().max(1));
+    if has_its_share { 0 } else { reducers / in_pass as u32 }
 }
 
 /// The share of a task's output that one piece is. Only short piece tables are in the ledger.

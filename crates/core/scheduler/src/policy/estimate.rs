@@ -214,7 +214,8 @@ pub(crate) fn are_readers_the_cause(state: &State, job: &Job, id: TaskId) -> boo
     if state.throughput.stage(job.id, id.stage).rate.is_some_and(|rate| rate >= fresh_uplink(state)) {
         return output.believed(true) <= output.credible() && demand.lacked_by_credible_reader() > few;
     }
-    let unserved = output.readers + state.stage(job.id, reducers).queued;
+    // On full disks repairs queue too, and they have been served no more than first tries have.
+    let unserved = output.readers + state.jobs[&job.id].queues[SlotPool::Wide as usize].len() as u32;
     output.credible() == 0.0
         && 2 * unserved
             < state.stage(job.id, id.stage).pass.reducers.among(job.pipeline.stage(reducers).tasks).len()

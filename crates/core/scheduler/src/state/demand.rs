@@ -68,7 +68,7 @@ impl OutputDemand {
         // and stay below it.
         let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(UNBELIEVED_ONE_IN));
         let by_quorum = if is_announced && self.readers > 1 && beyond_quorum > 0 {
-            self.awaited / self.waiting * beyond_quorum
+            (self.awaited / self.waiting).max(1) * beyond_quorum
         } else {
             0
         };
@@ -164,8 +164,8 @@ pub(crate) struct ReadProgress {
     least_missing: Option<Missing>,
     /// It was under way before this leader knew of it, so its first report tells of no recent delivery.
     pub is_inherited: bool,
-    /// Whether it counts towards a quorum. An account's readers do so only up to its share.
-    pub has_vote: bool,
+    /// How many times its weight counts towards a quorum.
+    pub votes: u32,
 }
 
 /// When a reader is believed without a quorum.
@@ -205,7 +205,7 @@ impl ReadProgress {
             missing,
             least_missing: None,
             is_inherited,
-            has_vote: true,
+            votes: 1,
         };
         reading.is_credible = reading.is_credible_now();
         reading
@@ -299,7 +299,7 @@ impl ReadProgress {
         let amount = (i64::from(after) - i64::from(before)) * self.weight as i64;
         let lacking = i32::from(after > 0) - i32::from(before > 0);
         output.readers = output.readers.strict_add_signed(lacking);
-        let votes = i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64;
+        let votes = i64::from(lacking) * i64::from(self.votes) * self.weight as i64;
         let credible = amount * i64::from(self.is_credible);
         output.waiting = output.waiting.strict_add_signed(votes);
         output.awaited = output.awaited.strict_add_signed(amount);

@@ -206,3 +206,28 @@ fn mappers_that_are_lost_during_a_pass_are_soon_made_again() {
         assert!(tight < 2 * roomy, "the lost mappers wait for room: {tight:?}, and not {roomy:?}");
     }
 }
+
+/// Half of the honest workers are lost once a reducer is done, so the others' disks are full. Returns how long the job takes.
+fn time_on_full_disks(percent: u64, behaviour: Behaviour) -> Duration {
+    let mut grid = fleet(percent);
+    let honest = grid.workers();
+    grid.add_worker(disks_of(percent), behaviour);
+    let job = grid.submit(model().sealed_jointly());
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    for &who in &honest[..honest.len() / 2] {
+        grid.kill(who, true);
+        grid.run_for(MINUTE / 30);
+    }
+    finish(&mut grid, job);
+    grid.now()
+}
+
+/// The withholder ends up as a fifth of the fleet. Its readers were too few to be believed, and their rivals found no room.
+#[test]
+fn a_withholder_does_not_stop_a_job_on_full_disks() {
+    for percent in [40, 50, 80, 110, 115, 125] {
+        let [calm, starved] =
+            [Behaviour::Honest, Behaviour::Withholds].map(|it| time_on_full_disks(percent, it));
+        assert!(starved < 8 * calm, "{percent}%: {starved:?}, and not {calm:?}");
+    }
+}

@@ -19,8 +19,9 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let wanted = stage.demand.of(id.index).believed(outsized::may_be_announced(job, id));
     let redone = seals::redone_for_a_copy(state, job, id);
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
+    // In a pass they wait for room instead, which comes only once this output has been read.
     if wanted == 0.0
-        || state.stage(job.id, redone.stage).queued > 0
+        || state.stage(job.id, redone.stage).queued > 0 && !state.jobs[&job.id].has_passes()
         || state.throughput.fleet().idle == 0
         || estimate::is_congested(state, job, id.stage)
         || estimate::are_readers_the_cause(state, job, id)
