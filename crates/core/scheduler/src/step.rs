@@ -36,6 +36,11 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
             state.propose_once(ProposalId::Unrunnable, Command::Unrunnable(jobs));
         }
         passes::tick(state, ledger);
+        for job in state.active_jobs(ledger) {
+            if state.is_admitted(job.id) {
+                eviction::make_room_for_mappers(state, job);
+            }
+        }
         handover::tick(state, ledger);
         let reviewed = state.fleet.take_for_review();
         timing::tick(state, ledger, &reviewed);

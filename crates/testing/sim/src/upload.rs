@@ -65,7 +65,8 @@ impl Sim {
         self.extend(job, parts, sizes);
     }
 
-    pub(crate) fn extend(
+    /// Saves these parts, and names the sizes of a split and of the whole input as the client expects them.
+    pub fn extend(
         &mut self,
         job: JobId,
         parts: impl IntoIterator<Item = u32>,

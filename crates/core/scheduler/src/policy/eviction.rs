@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
-use assay_protocol::{AttemptKind, FailureKind};
+use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
 use super::{estimate, needs, retry};
 use crate::{
@@ -83,6 +83,41 @@ pub(crate) fn mapper_for_workers(state: &State, job: &Job, notary: &RunnerState)
     let bytes = estimate::cost(state, job, task, AttemptKind::Restore).disk;
     let mut workers = state.fleet.ranked(job.id, SlotPool::Narrow);
     workers.any(|it| !it.is_on_probation && has_room(state, job, it, bytes)).then_some(task)
+}
+
+/// The reducers that must give up their room, because the mappers that they wait for fit nowhere. They left room for as many as
+/// were expected, but an upload may bring more. Each worker keeps its oldest, so that a reducer can run there afterwards.
+pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<AttemptId> {
+    let stage = state.stage(job.id, mappers);
+    // One mapper at a time is tried even where it seems not to fit.
+    if stage.queued == 0 || stage.making > 1 {
+        return Vec::new();
+    }
+    let mapper_bytes = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce).disk;
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
+    if workers.clone().any(|worker| has_room(state, job, worker, mapper_bytes)) {
+        return Vec::new();
+    }
+    let on_worker = |worker: &RunnerState| {
+        let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
+        let is_waiting = |it: &&AttemptState| {
+            it.job == job.id
+                && job.pipeline.shuffled_from(it.task.stage) == Some(mappers)
+                && it.is_making()
+                && it.fetched.is_none()
+        };
+        let mut waiting: Vec<_> = attempts.filter(is_waiting).skip(1).collect();
+        let (mut free_bytes, mut ended) = (worker.free_disk_bytes(), Vec::new());
+        // The mapper's size is an estimate, and one that is tried in vain costs its whole input.
+        while free_bytes < 2 * mapper_bytes
+            && let Some(youngest) = waiting.pop()
+        {
+            free_bytes += youngest.cost.disk;
+            ended.push(youngest.id);
+        }
+        Some(ended).filter(|ended| !ended.is_empty() && free_bytes >= mapper_bytes)
+    };
+    workers.filter_map(on_worker).take(stage.queued as usize).flatten().collect()
 }
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.

@@ -169,9 +169,7 @@ impl<'a> PlacementSearch<'a> {
         // A notary shares its disk with the store, so only a write can tell what is free there.
         let kept = self.kept_for_mappers_bytes
             + passes::kept_for_reader_bytes(self.state, self.job, self.task.stage, runner);
-        let lent = shuffle::lent_to_mapper_bytes(self.state, self.job, self.task.stage, runner);
-        let own = self.cost.disk.saturating_sub(lent).max(self.cost.uplink);
-        let bytes = if runner.is_notary() { 0 } else { own + kept };
+        let bytes = if runner.is_notary() { 0 } else { self.cost.disk + kept };
         eviction::has_room(self.state, self.job, runner, bytes)
     }
 

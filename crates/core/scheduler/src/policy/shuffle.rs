@@ -14,7 +14,7 @@ use crate::{
         DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN, SPECULATION_MARGIN,
         TINY_PIECE_BYTES,
     },
-    state::{RunnerState, SlotPool, State},
+    state::{SlotPool, State},
 };
 
 /// Whether the reducers that are running have enough left to fetch to keep the mappers' uplinks full.
@@ -41,16 +41,6 @@ pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> 
     let cost = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce);
     // All but a worker's last need room only for their outputs. That one needs all its room on one disk, however few are left.
     left.checked_sub(1).map_or(0, |others| cost.disk + cost.uplink * (others / workers))
-}
-
-/// What a mapper may use, while it runs, of the room that a worker keeps for its reducers' outputs. They write nothing until it is done.
-pub(crate) fn lent_to_mapper_bytes(state: &State, job: &Job, mappers: u8, worker: &RunnerState) -> u64 {
-    let reducers = job.pipeline.shuffled_to(mappers);
-    if reducers.is_none() || state.stage(job.id, mappers).summary.all_committed {
-        return 0;
-    }
-    let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
-    attempts.filter(|it| it.job == job.id && Some(it.task.stage) == reducers).map(|it| it.cost.uplink).sum()
 }
 
 /// How many of a stage's mappers have been run for the present pass, even if their outputs were later lost.

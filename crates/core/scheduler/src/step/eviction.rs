@@ -72,6 +72,18 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
     meaning
 }
 
+/// Ends the reducers that keep their own mappers from running. They queue as first tries again.
+pub(super) fn make_room_for_mappers(state: &mut State, job: &Job) {
+    for mappers in (0..job.stages.len() as u8).filter(|&stage| job.feeds_a_shuffle(stage)) {
+        for id in eviction::reducers_in_the_way(state, job, mappers) {
+            let task = state.attempts[&id].task;
+            state.end_attempt(id);
+            let soft = state.task_mut(job.id, task);
+            soft.was_tried = !soft.attempts.is_empty();
+        }
+    }
+}
+
 /// Attempts on one disk tend to fail together, and the room that was made for the first may do for all.
 fn was_cleared_during(state: &State, id: AttemptId) -> bool {
     let attempt = &state.attempts[&id];

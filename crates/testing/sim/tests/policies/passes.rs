@@ -231,3 +231,32 @@ fn a_withholder_does_not_stop_a_job_on_full_disks() {
         assert!(starved < 8 * calm, "{percent}%: {starved:?}, and not {calm:?}");
     }
 }
+
+/// The input is a little larger than was declared, so no room was kept for its last mappers. Returns how long they take.
+fn time_of_unforeseen_mappers(percent: u64) -> Duration {
+    let model = JobModel { parts: 580, ..job(24e9, 580, 704).with_tasks_of(30, 0..1) };
+    let sizes = [model.input_bytes / 580, model.input_bytes / 100 * 97];
+    let disk_bytes = model.stages[0].forward_bytes * percent / 100 / 32;
+    let mut grid =
+        grid_of(32, MachineModel { cores: 3, disk_bytes, ..MachineModel::HOME.with_links_times(10.0) });
+    let job = grid.open_upload(model);
+    for parts in 0..28 {
+        grid.extend(job, 20 * parts..20 * (parts + 1), sizes);
+        grid.run_for(MINUTE / 6);
+    }
+    grid.run_for(MINUTE);
+    grid.extend(job, 560..566, sizes);
+    grid.run_for(MINUTE);
+    let closed = grid.now();
+    grid.acknowledge(job);
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    grid.now() - closed
+}
+
+/// At 20 TB they were 1% of all, and were tried one at a time.
+#[test]
+fn waiting_reducers_give_their_room_to_mappers_that_nobody_expected() {
+    for time in [69, 72, 75, 84].map(time_of_unforeseen_mappers) {
+        assert!(time < MINUTE, "{time:?}");
+    }
+}
