@@ -24,7 +24,7 @@ pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.
     Skip,
-    /// A notary has to run the task: every worker who may take it is late with it already.
+    /// A notary has to run the task: every worker who may take it is late with it already, or has no room.
     Escalate,
     /// The task, and all behind it in its queue, must wait for capacity.
     Wait,
@@ -86,9 +86,12 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         return Placement::Assign(runner.id());
     }
     let mut here = state.fleet.ranked(job.id, pool);
-    if here.len() == 0 || here.any(|runner| search.may_take(runner)) {
+    let is_rival = state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind);
+    // A pass fills every disk, and the late attempt has the very room that its rival would wait for.
+    let needs_room_now = is_rival && state.jobs[&job.id].has_passes();
+    if here.len() == 0 || here.any(|it| search.may_take(it) && (!needs_room_now || search.has_disk(it))) {
         Placement::Wait
-    } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind) {
+    } else if is_rival {
         Placement::Escalate
     } else {
         Placement::Skip

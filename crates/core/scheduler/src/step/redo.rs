@@ -221,9 +221,5 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
     probation::blame_lateness(state, job, id, waited);
     let soft = state.task_mut(job.id, task);
     soft.late_attempts = soft.late_attempts.saturating_add(1);
-    // A pass fills every disk, so the rival of a starved reducer needs that one's room.
-    if is_fetching && state.attempts[&id].pool == SlotPool::Wide && state.jobs[&job.id].has_passes() {
-        return state.end_attempt(id);
-    }
     state.mark_late(id);
 }

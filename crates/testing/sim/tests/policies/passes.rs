@@ -228,7 +228,7 @@ fn a_withholder_does_not_stop_a_job_on_full_disks() {
     for percent in [40, 50, 80, 110, 115, 125] {
         let [calm, starved] =
             [Behaviour::Honest, Behaviour::Withholds].map(|it| time_on_full_disks(percent, it));
-        assert!(starved < 8 * calm, "{percent}%: {starved:?}, and not {calm:?}");
+        assert!(starved < 6 * calm, "{percent}%: {starved:?}, and not {calm:?}");
     }
 }
 
