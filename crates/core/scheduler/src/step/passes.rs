@@ -57,7 +57,8 @@ pub(super) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRa
         runners.into_iter().for_each(|runner| state.discard(job.id, id, runner));
         state.task_mut(job.id, id).strangers_believed = 0;
     }
-    for id in readers.clone().filter(|id| !reducers.contains(id.index)) {
+    // Even a reducer of the new pass must start again. It keeps each output of its own worker's on the disk, for the one piece that it reads.
+    for id in readers.clone() {
         let fetching =
             state.attempts_at(job.id, id).filter(|it| it.kind.runs_kernel() && it.fetched.is_none());
         let fetching: Vec<_> = fetching.filter(|it| !it.is_reported).map(|it| it.id).collect();

@@ -132,6 +132,11 @@ impl InputCache {
         self.insert(piece, Backing::OwnOutput(output));
     }
 
+    /// Lets go of our own outputs, which may have been discarded since. Those that are still held cost nothing to borrow again.
+    pub fn return_borrowed(&self) {
+        self.pieces.lock().unwrap().retain(|_, (_, backing)| !matches!(backing, Backing::OwnOutput(_)));
+    }
+
     pub fn borrow_prefetched(&self, lender: Arc<InputCache>, name: PieceRef) -> Option<Piece> {
         lender.get(name).inspect(|piece| self.insert(piece.clone(), Backing::Prefetched(lender)))
     }

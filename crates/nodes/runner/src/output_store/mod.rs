@@ -239,7 +239,12 @@ impl OutputStore {
         let kept =
             input_caches.iter().position(|(of, _)| *of == reader).and_then(|at| input_caches.remove(at));
         let input_cache = match kept {
-            Some((_, input_cache)) => input_cache,
+            Some((_, input_cache)) => {
+                if Arc::strong_count(&input_cache) == 1 {
+                    input_cache.return_borrowed();
+                }
+                input_cache
+            }
             None if self.saves_inputs => Arc::new(InputCache::saved_in(InputIndex::new(reader), Vec::new())),
             None => Arc::default(),
         };
@@ -449,6 +454,23 @@ pub fn check(piece: &Piece) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_reducer_that_starts_again_keeps_what_it_fetched_and_no_discarded_output() {
+        let (dir, job) = (tempfile::tempdir().unwrap(), JobId(1));
+        let (store, reader) =
+            (OutputStore::open(dir.path(), &Limits::worker()).unwrap(), Some((job, TaskId::new(1, 0))));
+        let [own, fetched] = ["own", "fetched"].map(Piece::from_bytes);
+        let output = store.put(&store.job_outputs(job), TaskId::new(0, 0), None, vec![own.clone()]).unwrap();
+        let first = store.input_cache(reader);
+        first.borrow_from(output.clone(), own);
+        first.insert(fetched.clone(), input_cache::Backing::Allocated(store.allocate_disk(7).unwrap()));
+        drop(first);
+        assert!(store.discard(&output));
+
+        assert!(store.input_cache(reader).get(fetched.name()).is_some());
+        assert_eq!(Arc::strong_count(&output), 1);
+    }
 
     #[tokio::test]
     async fn outputs_whose_indexes_do_not_fit_in_memory_are_served_from_disk_also_after_a_restart() {
