@@ -266,7 +266,19 @@ impl Faults<'_> {
         for node in coordinators.iter_mut().chain(&mut notaries.nodes) {
             random_delay(rng, 2.0).await;
             let mut save = assay(&format!("backup-host --{}", node.role));
-            output(save.arg(&*node.option("--config")?).arg(lab.join("backup").join(&node.name))).await?;
+            save.arg(&*node.option("--config")?).arg(lab.join("backup").join(&node.name));
+            // A notary that was wiped just before tells its operator to try again.
+            let saving = async {
+                loop {
+                    match output(&mut save).await {
+                        Err(why) if why.to_string().contains("does not have its share yet") => {}
+                        saved => return saved,
+                    }
+                }
+            };
+            timeout(self.grid.recovery_timeout, saving)
+                .await
+                .context("a host could not be backed up in time")??;
         }
         self.insist("cluster end-backup").await;
         Ok(())
