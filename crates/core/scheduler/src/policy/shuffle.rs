@@ -26,6 +26,11 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     // Two reducers for every three holders let fast holders run well ahead of slow ones.
     let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
     let soft = state.stage(job.id, stage);
+    // While the input is slow to leave the notaries, holders have only part of their shares, and need more readers to stay busy.
+    let links = state.throughput.fleet();
+    let is_input_slow =
+        !job.is_every_task(stage, job.counts(stage).committed) && 2.0 * links.total_rate > links.notary_rate;
+    let window = if is_input_slow { 2 * window } else { window };
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
     let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
