@@ -12,6 +12,7 @@ use assay_protocol::{
 use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
+    params::CREDIBLE_SIZE_FACTOR,
     policy::{claims, reach},
     state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
@@ -178,7 +179,12 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
 fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
     let AttemptState { job, task, runner, .. } = state.attempts[&id];
     let kept_bytes = ledger.running_job(job).and_then(|job| {
-        let bytes = bytes.or(job.task(task).output.as_ref().map(|output| output.bytes))?;
+        // That is its first signer's word, and must not make the disk of a worker who restores it seem full.
+        let logged = job.task(task).output.as_ref().map(|output| output.bytes);
+        let usual =
+            state.stage(job.id, task.stage).output_bytes.get().filter(|_| job.feeds_a_shuffle(task.stage));
+        let credible = usual.map_or(u64::MAX, |usual| usual.saturating_mul(CREDIBLE_SIZE_FACTOR));
+        let bytes = bytes.or(logged.map(|logged| logged.min(credible)))?;
         Some(state.stage(job.id, task.stage).pass.reducers.share_of(bytes, job.pipeline.pieces(task)))
     });
     note_held(state, job, task, runner, root, kept_bytes.unwrap_or(0));

@@ -69,11 +69,8 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
 
 /// Whether a worker that has yet to fail at this attempt's task has room for it.
 pub(crate) fn fits_elsewhere(state: &State, job: &Job, failed: &AttemptState) -> bool {
-    let avoided = &state.task(job.id, failed.task).avoided;
     state.fleet.ranked(job.id, failed.pool).any(|worker| {
-        worker.id() != failed.runner
-            && !avoided.contains(&worker.principal())
-            && has_room(state, job, worker, failed.cost.disk)
+        needs::could_take_over(state, job, failed, worker) && has_room(state, job, worker, failed.cost.disk)
     })
 }
 
@@ -86,11 +83,13 @@ pub(crate) fn mapper_for_workers(state: &State, job: &Job, notary: &RunnerState)
 }
 
 /// The reducers that must give up their room, because the mappers that they wait for fit nowhere. They left room for as many as
-/// were expected, but an upload may bring more. Each worker keeps its oldest, so that a reducer can run there afterwards.
+/// were expected, but an upload may bring more, and some are lost. Each worker keeps its oldest, so that a reducer can run there afterwards.
 pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<AttemptId> {
     let stage = state.stage(job.id, mappers);
+    let queue = state.jobs[&job.id].queues[SlotPool::Narrow as usize].iter();
+    let queued = queue.filter(|it| it.task.stage == mappers);
     // One mapper at a time is tried even where it seems not to fit.
-    if stage.queued == 0 || stage.making > 1 {
+    if stage.making > 1 || stage.summary.all_available || queued.clone().next().is_none() {
         return Vec::new();
     }
     let mapper_bytes = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce).disk;
@@ -117,7 +116,7 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
         }
         Some(ended).filter(|ended| !ended.is_empty() && free_bytes >= mapper_bytes)
     };
-    workers.filter_map(on_worker).take(stage.queued as usize).flatten().collect()
+    workers.filter_map(on_worker).take(queued.count()).flatten().collect()
 }
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.

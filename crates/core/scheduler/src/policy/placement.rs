@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, passes, reach, seals, shares, shuffle, tiny};
+use super::{estimate, eviction, inflow, needs, passes, reach, seals, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -275,6 +275,7 @@ impl<'a> PlacementSearch<'a> {
             state
                 .fleet
                 .ranked(job.id, pool)
+                .filter(|it| !needs::is_clogged(state, it, pool))
                 .all(|it| self.has_failed(it) || !self.may_take(it) || self.is_closed(it))
         };
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
