@@ -56,11 +56,13 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
         state.jobs[&job.id].admission == Admission::Tiny && is_short_of_disk(runner);
     let awaits_others =
         !is_tiny_and_crowded_out && runner.bytes_of(is_awaited) > runner.bytes_of(|other| other == job.id);
-    // Only older attempts count, or some that are all bound to fail could wait for each other for ever.
+    // Only older attempts count, or some that are all bound to fail could wait for each other for ever. A sampled audit
+    // has no deadline, and may be waiting for a withholder.
     let may_finish = |other: &AttemptState| {
         other.job == job.id
             && other.id < failed.id
             && !other.is_late
+            && !other.kind.is_background(&job.pipeline, other.task)
             && needs::can_fetch(state, job, other.task, other.kind)
     };
     // Nobody waits for an upload's early work, so it is not worth the notaries' time.
