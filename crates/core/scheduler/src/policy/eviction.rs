@@ -15,7 +15,7 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
 use super::{estimate, needs, retry};
 use crate::{
-    params::DISK_RESERVE_ONE_IN,
+    params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN},
     state::{Admission, AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -84,19 +84,21 @@ pub(crate) fn mapper_for_workers(state: &State, job: &Job, notary: &RunnerState)
     workers.any(|it| !it.is_on_probation && has_room(state, job, it, bytes)).then_some(task)
 }
 
-/// The reducers that must give up their room, because the mappers that they wait for fit nowhere. They left room for as many as
+/// The reducers that must give up their room, because the mappers that they wait for fit almost nowhere. They left room for as many as
 /// were expected, but an upload may bring more, and some are lost. Each worker keeps its oldest, so that a reducer can run there afterwards.
 pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<AttemptId> {
     let stage = state.stage(job.id, mappers);
     let queue = state.jobs[&job.id].queues[SlotPool::Narrow as usize].iter();
     let queued = queue.filter(|it| it.task.stage == mappers);
-    // One mapper at a time is tried even where it seems not to fit.
-    if stage.making > 1 || stage.summary.all_available || queued.clone().next().is_none() {
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
+    // A few disks have room for one mapper after another, or only seem to.
+    let few = workers.len().div_ceil(UNBELIEVED_ONE_IN as usize);
+    if stage.making as usize > few || stage.summary.all_available || queued.clone().next().is_none() {
         return Vec::new();
     }
     let mapper_bytes = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce).disk;
-    let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
-    if workers.clone().any(|worker| has_room(state, job, worker, mapper_bytes)) {
+    let is_full = |worker: &&RunnerState| !has_room(state, job, worker, mapper_bytes);
+    if workers.clone().filter(|worker| !is_full(worker)).nth(few).is_some() {
         return Vec::new();
     }
     let on_worker = |worker: &RunnerState| {
@@ -118,7 +120,7 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
         }
         Some(ended).filter(|ended| !ended.is_empty() && free_bytes >= mapper_bytes)
     };
-    workers.filter_map(on_worker).take(queued.count()).flatten().collect()
+    workers.filter(is_full).filter_map(on_worker).take(queued.count()).flatten().collect()
 }
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.
@@ -153,11 +155,14 @@ fn is_in_use_on_notaries(state: &State, job: &Job, id: TaskId) -> bool {
         || job.task(id).adjudicated && needs::need_to_read(job, id).is_some()
 }
 
-/// A task that runs where its input is held reads it from there.
+/// A task that runs where its input is held reads it from there, so deleting it would free nothing.
 fn is_read_in_place(state: &State, job: &Job, id: TaskId, worker: &RunnerState) -> bool {
     let mut readers = worker.attempts.iter().map(|attempt| &state.attempts[attempt]);
-    !job.feeds_a_shuffle(id.stage)
-        && readers.any(|it| it.job == job.id && job.pipeline.producers(it.task).any(|source| source == id))
+    let reads_it = |reader: TaskId| {
+        job.pipeline.producer_stage(reader.stage) == Some(id.stage)
+            && job.pipeline.reads(reader).producers.contains(&id.index)
+    };
+    readers.any(|it| it.job == job.id && reads_it(it.task))
 }
 
 /// Whether the readers of a proven output have all run, and only await their seals. Those do not read it from a holder, and

@@ -233,7 +233,7 @@ fn a_withholder_does_not_stop_a_job_on_full_disks() {
 }
 
 /// The input is a little larger than was declared, so no room was kept for its last mappers. Returns how long they take.
-fn time_of_unforeseen_mappers(percent: u64) -> Duration {
+fn time_of_unforeseen_mappers(percent: u64, refusers: usize) -> Duration {
     let model = JobModel { parts: 580, ..job(24e9, 580, 704).with_tasks_of(30, 0..1) };
     let sizes = [model.input_bytes / 580, model.input_bytes / 100 * 97];
     let disk_bytes = model.stages[0].forward_bytes * percent / 100 / 32;
@@ -247,6 +247,9 @@ fn time_of_unforeseen_mappers(percent: u64) -> Duration {
     grid.run_for(MINUTE);
     grid.extend(job, 560..566, sizes);
     grid.run_for(MINUTE);
+    for _ in 0..refusers {
+        grid.add_worker(MachineModel { disk_bytes, ..MachineModel::HOME }, Behaviour::GivesUp);
+    }
     let closed = grid.now();
     grid.acknowledge(job);
     wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
@@ -256,7 +259,14 @@ fn time_of_unforeseen_mappers(percent: u64) -> Duration {
 /// At 20 TB they were 1% of all, and were tried one at a time.
 #[test]
 fn waiting_reducers_give_their_room_to_mappers_that_nobody_expected() {
-    for time in [69, 72, 75, 84].map(time_of_unforeseen_mappers) {
+    for time in [69, 72, 75, 84].map(|percent| time_of_unforeseen_mappers(percent, 0)) {
         assert!(time < MINUTE, "{time:?}");
     }
+}
+
+/// At 20 TB, seven disks were fuller than the leader knew.
+#[test]
+fn they_do_so_although_a_few_disks_seem_to_have_room() {
+    let times = [69, 72, 75, 84].map(|percent| time_of_unforeseen_mappers(percent, 2));
+    assert!(times.iter().all(|&time| time < 2 * MINUTE), "{times:?}");
 }
