@@ -65,6 +65,13 @@ pub fn check(stamp: Option<&[u8]>, holds_data: bool) -> Result<Option<u32>, Unsu
 mod tests {
     use super::*;
 
+    /// An open bug: see journal/runs/fifth-release.md.
+    #[test]
+    #[should_panic(expected = "TooNew(48)")]
+    fn a_stamp_whose_newline_is_damaged_into_a_digit_keeps_no_node_down() {
+        check(Some(b"assay format 48"), true).unwrap();
+    }
+
     #[test]
     fn only_data_of_a_supported_format_is_used() {
         let stamped = |format| check(Some(encode(format).as_bytes()), true);

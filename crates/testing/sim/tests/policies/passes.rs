@@ -270,3 +270,14 @@ fn they_do_so_although_a_few_disks_seem_to_have_room() {
     let times = [69, 72, 75, 84].map(|percent| time_of_unforeseen_mappers(percent, 2));
     assert!(times.iter().all(|&time| time < 2 * MINUTE), "{times:?}");
 }
+
+/// An open bug: see journal/passes.md.
+#[test]
+#[should_panic(expected = "it holds up every pass")]
+fn a_hostile_worker_costs_a_small_fleet_little_in_passes() {
+    for percent in [50, 105, 110, 115] {
+        let [calm, starved] =
+            [Behaviour::Honest, Behaviour::Withholds].map(|it| time_on_full_disks(percent, it));
+        assert!(starved < 2 * calm, "it holds up every pass: {starved:?}, and not {calm:?}");
+    }
+}
