@@ -126,8 +126,13 @@ With churn it was too low instead, by just about that much. So the two are now a
 
 The notaries' two directions now have one utilization, since they take turns. The form was chosen by replaying seeds 4 to 6 of six profiles. [The figures](balance.md#on-fresh-seeds) are from other seeds.
 
+## Joint seals and passes
+
+In simulated `tenth`, no ETA at all was within a quarter. Seals that are under way were looked for in the shards' stage, but a joint seal is an attempt at the table's, so half of all the bytes went uncounted until their seals ended.
+With that mended, 59% are within a quarter, and the worst error fell from 47% to 16% of the job (seed 1). Mappers also count once for each pass now, and a built-in stage that has not run is taken to compute as long for each byte as the one before. That changes nothing where lines are the limit, and was not measured alone.
+
 ## What it cannot see
 
 - **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail.
-- **A stage's computing, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
+- **The computing of a user's stage, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
 - **The time before a new leader.** The history is soft state. After a failover there is no ETA for some seconds, and then a noisier one.

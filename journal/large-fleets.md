@@ -94,3 +94,20 @@ the coordinators' logs, which is the lab's doing. We have not told those causes 
 `swarm --workers 100000 --coordinators 7 --legs rough --t 600` has 1.6 million tasks and a shuffle of 4,000 by 4,000. All workers were in after 91 s, and all mappers were done 60 s later. Then the workers' 20 cores were full.
 Five minutes into the job, 794 reducers had finished, 19 were proven, and 5,700 outputs had been made again. The machine's memory had gone from 15 to 122 GB, and the lab ended, presumably for want of more.
 The leader kept its term, and its scheduler was busy for 27 to 80% of the time. We did not find out what held the memory. Connections that are kept for the whole job are our first guess.
+
+That guess was only a part. These runs had 12 to 20 cores of a busy machine, and none finished.
+
+| Run | What it showed |
+|---|---|
+| 20,000 workers, 4,000 by 4,000 | Reducers of tiny pieces had no window, so all 4,000 began at once, ran late and got rivals. 15 were done after 110 s. |
+| The same, with the usual window | 696 were done after 60 s. The exception dated from when connections were not kept, and is gone. |
+| 100,000 workers | 693 reducers were done 170 s in. Memory had grown by 77 GB since the job began, and we stopped it. |
+| 100,000 workers, 2,000 by 2,000, and 1.6 million tasks | The shuffle was proven after 61 s, in 40 GB. Graph tasks then ran at 1,400 a second, with seven coordinators on three cores. They were sealed at only 200 a second: a table with over 512 shards has no joint seal. |
+
+A heap profile of 250 workers has no single culprit. Connections hold about a quarter of what the job adds, and the records of fetched pieces a fifth.
+
+## Later tries at the surge and at 100 TB
+A newcomer that is told to wait over 30 s now tries no other coordinator, which should save two handshakes of three.
+
+A tenth of the 100 TB job, with tasks of the full size, simulates at 1.95 times its floor on 4 Gbit/s, and 2.38 on 1 Gbit/s (`profile tenth 61 --bases 4.76e12 --workers 10000 --mappers 800 --reducers 500 --graph-tasks 50000`).
+80 TB on 100,000 PCs takes 2.76 with that seed. There the operator's link idles for about 1,000 s after the last mapper, which is what one home line needs for a mapper's 2.8 GB. Smaller mappers at the end of an upload should shorten that. They are not built.

@@ -37,4 +37,38 @@ Reducers start early, and must leave room for the mappers that are still to come
 Our tests had mappers that were small beside a disk. With larger ones the simulator showed it at once: 12 of 40 jobs met full disks, and the worst took 910 s. Each disk now keeps room for a whole mapper, and for lost ones too. None of the 40 meets a full disk, and that job takes 106 s.
 
 Commit b3ba42d0 also ended the waiting reducers on a disk that a mapper had found full. That made two of 30 jobs with lost workers circle for over 40 minutes, since a disk that was just cleared never halves its pass. The next commit removed it.
-**Still open:** those two jobs, which lose a fifth of their workers when every disk is full, take 530 and 779 s where the others take about 110.
+Those two jobs, which lose a fifth of their workers when every disk is full, still took 530 and 779 s. Each worker in turn was expected to have room "once its other work is done", though that work was a reducer which waited for this very mapper.
+Without that hope, the worst of 25 sizes of disk takes 200 s.
+
+## The stall came back twice
+[Two more runs of 20 TB](runs/twenty-terabytes.md#20-tb-again) stalled with 1% of the mappers left. None of these mends has run at that size.
+
+| Cause | Mend | Simulated |
+|---|---|---|
+| The room that reducers had left was used up before the last mappers came. We take it that the upload brought more than were expected. | When almost no disk has room for a queued mapper, workers end their youngest waiting reducers. Each keeps its oldest, so a pass that is really too wide is still halved. | The last mappers take 32 s. Lending them only the room for the reducers' outputs (b7bfbeff) left up to 394 s. |
+| Seven disks were fuller than the leader knew, so the first form of that rule never acted. Probably they had an auditor's spare copy, which the leader had discarded while a reducer there had it open. | No copy is spare while it may be read in place. And a few disks with room no longer hold the rule back. | With two such disks: under 120 s, from up to 251. |
+| A reducer reads its own worker's pieces where they lie, which keeps each whole output on the disk. After a pass was halved, 16 of a worker's 22 GB were outputs that had been discarded. | All fetching reducers start again with a new pass, and let go of what they had borrowed. They keep what they had fetched. | The simulator does not model this. |
+
+## Hostile workers in a small fleet
+An independent check ran ten real workers with disks of 15 to 20 MB, and took half of the honest ones away. One withholder then stopped the job for as long as it watched. The backstop's allowance there is over an hour.
+In the simulator a withholder ends up as one worker of five, and the job takes 115 to 205 s without it. Each row adds to the one above.
+
+| | Worst of 10 to 26 sizes of disk, s |
+|---|---|
+| Before | 4,571 |
+| Copy a slow output although first tries are queued, since those wait for its room | One job did not end |
+| The quorum of readers is a sixteenth of the pass, and not of all reducers | 1,751 |
+| End a late reducer, so that its rival has room | 3,118, among more sizes |
+| Count queued repairs among the readers that a holder has not served | 932 |
+| **In place of ending it, give the rival to a notary** | **599** |
+
+One seed of the faults in passes then showed three older ways to wait in vain for room: on a worker whose slots were all late, on the withholder itself, and behind a sampled audit. And a liar's inflated size was charged to the honest worker who restored its output. All four are mended, and 4,000 seeds end.
+
+**Still open.** A worker that takes tasks and never answers has the emptiest disk, so it is given them again and again. Simulated, that makes a job three to four times as long. On real processes, at commit 95eec1fe, it is worse, and we do not know why:
+
+| 400 Mbases; the honest workers that are lost | Seconds |
+|---|---|
+| No liar; five are paused. The same with a silent worker and large disks (both on an earlier commit) | 59; 81 |
+| A withholder; five are killed, and so is each leader | 222 |
+| Three kinds of liar, in two runs | Over 300 |
+| **A silent worker; five are paused, in two runs** | **A seventh of the reducers were done after 600** |

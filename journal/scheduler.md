@@ -56,3 +56,24 @@ Each of these was planted in turn, and the tests of `assay-ledger` and `assay-si
 
 The random seeds miss the rules that the scheduler never tries to break. That is why the ledger has tests of its own,
 with commands that no scheduler would send.
+
+## What each policy is worth
+The aim was 80 constants, by deleting whatever gains under 5% and bounds no attack. Commit 5710778a can switch each policy off. These are simulated, as the mean of seeds 1 to 3 on `homes` (calm, hostile, and with failing lines), `pilot`, `miniature` and `computing`.
+Failing lines vary by about a tenth from any change at all.
+
+| Without | The worst change | |
+|---|---|---|
+| Rivals on idle cores at a stage's end | +158% | `computing`, with stallers |
+| Timing uplinks | +33%, and +19% on calm `homes` | Failing lines |
+| Quotas | +12% | `homes` |
+| Sparing slow holders while links are full | +12% | Failing lines |
+| At most two mappers at once | +7%, and a fifth more of the operator's bytes | Failing lines |
+| One task only until a line is timed | +6% | `homes` |
+| Slow smoothing of timed lines; reducers' quotas; evidence before a copy; the last reducers on notaries; doubting an untimed line | +5 to +6% each | Failing lines |
+| Pacing the notaries' reads | +4% | `miniature` |
+| Counting dials in quotas | +2%, and 3% more of the operator's bytes | Failing lines |
+| Overtaken reducers; minor holders; blaming readers; overcommitting for locality; avoiding strict NATs; the shortcut for tiny transfers | 3% at most | They are for attacks, pipelines and sizes that these profiles lack. |
+| More slots for reducers, and a wider window while the input is slow | **-5%** on `pilot`, -2% on `miniature`, in six more seeds | |
+
+Commit d0f635b1 deleted the last two. Then a liar added two passes to a job, and the ETA missed its test, so both are back. The liar's gain had [another cause](passes.md#hostile-workers-in-a-small-fleet), so the slots are worth a second try.
+**No constant has gone,** and 129 remain. We had expected several policies to be idle since the shuffle changed, and most still pay.

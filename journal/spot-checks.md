@@ -68,3 +68,5 @@ on paper above. It works now because mappers run during the upload, when their u
 
 Such liars still cost 9%. About a seventh of the audits read from the notaries, whose outbound link is full, so the last mappers start later. The other design has each reducer check each
 piece, against a second checksum under a key of its own. It would catch every such lie for no bytes, but notaries would compute that checksum for every k-mer that they take in, and their cores are what limits a real upload. It is not built.
+
+We guessed that those audits were by PCs which cannot connect to the mapper, since they are a seventh of all too. Drawing only the others (commit 5710778a) took `tenth` from 3,933 to 3,917 s in four seeds, and the operator's bytes from 1.28 to 1.25 times the input. It was not kept.

@@ -55,3 +55,14 @@ A mapper now reports its pieces that are far larger than the mean, and a task is
 |---|---|---|
 | Before | 1.82 | |
 | **By its own size** | **1.15** | **0.90** |
+
+## On real processes
+The independent review's own scripts, at commit 63a87016, one run each on eight shared cores. Each runs its control beside it, and every root was right.
+
+| | 0.4.0, in the review | Now |
+|---|---|---|
+| Disks of 12, 5 and 2 MB, which hold all, half and a fifth: over the calm time | 3.5, 7.6, not run | 1.3, 1.4, 1.9 |
+| Ten queued jobs, calm; with churn | 1.6; 2.2 | 0.92; 0.95 |
+| The crowd | 1.1 | 3.06 |
+| Reboots | 3.5 | 1.2 |
+| The hot bucket | 2.1 | 1.18 |

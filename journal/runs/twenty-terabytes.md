@@ -4,6 +4,7 @@
 - **Plan.** Rent disks and not cores: machines of one core, 4 GB of memory and 25 GB of free disk. Each is a notary or a worker, and the notaries' machines also make and upload the reads.
   The input has two copies, and no link is limited. **So this tests volume, and not home lines.** Each rung's question was written before it ran, and a rung is climbed only if the one below holds.
 - **Result.** 20 TB finalized in 32 minutes, in one run that we had to help once. Its total and 15 million sampled k-mers agree with an independent count.
+  **Two more tries without help stalled, and we stopped them.** Their causes are mended, but that has been shown only in the simulator and in unit tests.
 
 | Rung | Question | Stop it if |
 |---|---|---|
@@ -59,17 +60,48 @@ Two false starts came first. The door refused the job for want of 219 MB, since 
 | Seconds | What happened |
 |---|---|
 | 0 to about 520 | 171 sources uploaded 2.4 TB. Mappers ran for the first of two passes, and reducers collected their pieces. |
-| to 711 | **Closing the upload took about 190 s.** The client confirms one source after another, and then the coordinator confirms every part again. This is not mended. |
-| to 815 | **The job stood still, with 60 mappers to go.** Waiting reducers had filled every disk. We raised the workers' limit from 22 to 25 GB, and it went on. [The cause is mended](../passes.md#the-stall-at-20-tb). |
+| to 711 | **Closing the upload took about 190 s.** The client confirmed one source after another. [That is mended](#closing-the-upload). |
+| to 815 | **The job stood still, with 60 mappers to go.** Waiting reducers had filled every disk. We raised the workers' limit from 22 to 25 GB, and it went on. [Our mend](../passes.md#the-stall-at-20-tb) was not enough. |
 | to 1,260 | The first pass ended. We then replaced the three coordinators, one by one, by a build with the first mend. Work resumed within 20 s. |
 | to 1,892 | The second pass, with no help. |
 
 ![The run of 20 TB](twenty-terabytes.svg)
 
-It cost about 740 core-hours with its start and its check. We have not set the simulator beside these runs.
+It cost about 740 core-hours with its start and its check.
 So the final scheduler has not run this job, and no build has run it from end to end without help. The ETA was of no use while the job stood still, and the share of work done showed 98% from the middle of the second pass's mapping.
 Notaries of one core often took each other for silent, over 16,000 times, with no harm that we saw. One notary's machine was lost during the check, and the shards that were fetched afterwards were whole.
 
 ### 20 TB again
 **Does one build run the job from end to end with no help, on the disks on which it stalled? And is the close still slow?** Only hundreds of notaries' disks can show the second, and only full-size mappers the first.
 It has the same machines and reads, so the root must be the one that was checked. We predict 1,750 s and 600 core-hours, and stop it if nothing is committed or proven for five minutes.
+
+**The first answer is no.** The two tries cost 595 core-hours together, and what was left of the budget could not pay for a third.
+
+| | Commit c682ce76 | Commit 1f04f278 |
+|---|---|---|
+| Acknowledged after, s; of those, the close | 577; 30 | 547; 26 |
+| Mappers that were left then, of 3,170 | 37 | 34 |
+| What followed | Two more were done in three minutes. | Twenty were done in 160 s, and then none for three minutes. |
+| The pass was halved at | 740 s | 880 s |
+| Then | Most workers gave up mapper after mapper for want of disk. | The same began. Three machines had also been lost. |
+
+[passes.md](../passes.md#the-stall-came-back-twice) has the three causes and their mends. We began the second try knowing of one of them, in the hope that no pass would be halved. A small cluster with disks as tight would have shown all three for a fifth of the cost.
+
+### Closing the upload
+The close has both holders read every part through. Commit f26118ca skipped that for a file which the same process had just written, and whose time of change was the same. An independent check flipped a bit beneath the file system, and the job was acknowledged without its input. Commit 6e44535a removed the shortcut, and `silent-damage` is now a test.
+
+The reading was never the problem. The client kept 64 requests open for 322 notaries, and waited for the slowest after each of 171 sources. With a queue for each notary, the close takes 26 to 30 s, and still reads everything.
+
+## The simulator beside these runs
+
+    profile terabyte 1 --notary-cores 1 --notary-mbit 2000 --worker-mbit 2000 --disk-mb 22000 --bases B --workers W --cores C --notaries N --upload-cores SOURCES --mappers M --reducers R --graph-tasks G
+
+| Seconds: real; simulated | 1 TB, first run | 4 TB | 20 TB, first run |
+|---|---|---|---|
+| Until it is acknowledged | 821; 150 | 789; 150 | 711; 149 |
+| From then on | 547; 404 | 545; 457 | 1,181; 1,440 |
+| In all | 1,368; 554 | 1,334; 607 | 1,892; 1,589 |
+| Error | -59% | -55% | -16% |
+
+It is one seed each, and the 2 Gbit/s are a guess. **The simulator is far too hopeful where cores are the limit.** It charges no CPU for making the reads or for the network, and it had none of the faults of the 4 TB.
+The small error at 20 TB is luck: it ran more passes than the real job, and met no stall. Where lines are the limit, as in `homes` and `miniature`, it is [within a tenth](fifth-release.md) of a quiet machine.

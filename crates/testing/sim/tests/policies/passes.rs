@@ -275,9 +275,9 @@ fn they_do_so_although_a_few_disks_seem_to_have_room() {
 #[test]
 #[should_panic(expected = "it holds up every pass")]
 fn a_hostile_worker_costs_a_small_fleet_little_in_passes() {
-    for percent in [50, 105, 110, 115] {
+    for percent in [30, 50, 70] {
         let [calm, starved] =
-            [Behaviour::Honest, Behaviour::Withholds].map(|it| time_on_full_disks(percent, it));
+            [Behaviour::Honest, Behaviour::Stalls].map(|it| time_on_full_disks(percent, it));
         assert!(starved < 2 * calm, "it holds up every pass: {starved:?}, and not {calm:?}");
     }
 }
