@@ -86,6 +86,11 @@ fn no_job_waits_for_one_whose_task_has_outgrown_the_notaries_scratch() {
 }
 
 #[test]
+fn a_withheld_output_does_not_wait_for_the_room_of_its_own_readers() {
+    assert!(Trial::of_seed(9923).run().finalized > 0);
+}
+
+#[test]
 fn every_acknowledged_job_ends_on_small_and_unequal_disks() {
     let outcomes: Vec<_> = (0..100).map(|seed| Trial::of_seed(seed).run()).collect();
     assert!(outcomes.iter().any(|it| it.finalized > 1) && outcomes.iter().any(|it| it.failed > 0));

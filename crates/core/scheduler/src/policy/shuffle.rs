@@ -91,7 +91,8 @@ pub(crate) fn is_among_the_last(state: &State, job: &Job, id: TaskId) -> bool {
     }
     match state.attempts_at(job.id, id).find(|it| it.is_making() || it.kind == AttemptKind::Adjudicate) {
         Some(attempt) => attempt.kind == AttemptKind::Adjudicate,
-        None => last_resort_s(state, job, id.stage).is_some(),
+        // That only saves time, so a notary that has had no room for it leaves it to the workers.
+        None => state.jobs[&job.id].outage_task != Some(id) && last_resort_s(state, job, id.stage).is_some(),
     }
 }
 
