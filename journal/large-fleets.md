@@ -107,7 +107,7 @@ That guess was only a part. These runs had 12 to 20 cores of a busy machine, and
 A heap profile of 250 workers has no single culprit. Connections hold about a quarter of what the job adds, and the records of fetched pieces a fifth.
 
 ## Later tries at the surge and at 100 TB
-A newcomer that is told to wait over 30 s now tries no other coordinator, which should save two handshakes of three.
+A newcomer that is told to wait over 30 s now tries no other coordinator, which should save two handshakes of three. That has not been timed.
 
 A tenth of the 100 TB job, with tasks of the full size, simulates at 1.95 times its floor on 4 Gbit/s, and 2.38 on 1 Gbit/s (`profile tenth 61 --bases 4.76e12 --workers 10000 --mappers 800 --reducers 500 --graph-tasks 50000`).
 80 TB on 100,000 PCs takes 2.76 with that seed. There the operator's link idles for about 1,000 s after the last mapper, which is what one home line needs for a mapper's 2.8 GB. Smaller mappers at the end of an upload should shorten that. They are not built.
