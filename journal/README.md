@@ -131,6 +131,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
 | [failover](failover.md) | Trying the next server: clients and notaries ask a second one as well, and workers ask it instead. |
+| [smaller-house](smaller-house.md) | Untying circles between files, and why the constants of time hardly got fewer. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of them connecting at once cost the grid its leader. |
 | [large-fleets](large-fleets.md) | 100,000 workers, ten million queued tasks, and a surge of ten times what a grid holds. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |

@@ -131,6 +131,24 @@ The notaries' two directions now have one utilization, since they take turns. Th
 In simulated `tenth`, no ETA at all was within a quarter. Seals that are under way were looked for in the shards' stage, but a joint seal is an attempt at the table's, so half of all the bytes went uncounted until their seals ended.
 With that mended, 59% are within a quarter, and the worst error fell from 47% to 16% of the job (seed 1). Mappers also count once for each pass now, and a built-in stage that has not run is taken to compute as long for each byte as the one before. That changes nothing where lines are the limit, and was not measured alone.
 
+## One tail
+
+The tail was added whole to the workers' figure, and by half to the other two. Three quarters for all is simpler, and no worse. These are the shares of ETAs within a quarter, simulated, as the mean of the three seeds on which it was chosen.
+
+| | Calm `homes` | With liars and churn | `pilot` | `miniature` |
+|---|---|---|---|---|
+| Before | 78% | 84% | 72% | 50% |
+| After | 88% | 86% | 85% | 57% |
+
+`miniature` swings between 50 and 88% with any change to the scheduler, since its last repair is a tenth of what is left.
+
+On `computing` only a quarter are. Commit c8078473 judged a stage that has not run by its declared fuel. That is a limit and no estimate, and gave an ETA 700 times too long. Counting the progress of running tasks did not help after that stage had run either, so neither stayed.
+
+## Passes after an upload
+
+At 4 TB the time left was put at four to five times the truth for the whole first pass. The notaries' outbound capacity is learned from its best rate, and that pass had been mapped before the forecast began. So the next pass's input was expected at the pace of a few repairs.
+A job in passes now takes that link to be as wide as the inbound one. In three simulated jobs of that kind, the worst errors fell from 7, 47 and 71% of the job to 7, 9 and 17%.
+
 ## What it cannot see
 
 - **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail.

@@ -87,9 +87,9 @@ We had expected 0.18 of the floor on `tenth`, from a model in which shards simpl
 
 ## What it costs
 
-- **A lying graph task is dearer.** It used to cost a notary one small run. Now it costs the reducer's inputs and all its graph tasks, as a lying reducer does. So a reducer's graph tasks stay on its own worker, which gives no more accounts a turn, and a seal has at most 512 members.
+- **A lying graph task is dearer.** It used to cost a notary one small run. Now it costs the reducer's inputs and all its graph tasks, as a lying reducer does. So a reducer's graph tasks stay on its own worker, which gives no more accounts a turn, and a seal has at most 1,024 members. That was 512, until we saw that the planner itself gives a table up to 800, on few PCs with large disks.
 - **A lost PC loses more.** Nothing of a reducer is safe until all its shards have arrived.
-- **The older seals stay,** for jobs that began before 0.5.0, jobs on reads that were packed for one k, and widths with under one or over 512 graph tasks for each reducer.
+- **The older seals stay,** for jobs that began before 0.5.0, jobs on reads that were packed for one k, and widths with under one or over 1,024 graph tasks for each reducer.
 
 ## Other options
 

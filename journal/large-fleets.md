@@ -4,7 +4,7 @@
   a grid could accept only 3 million tasks. The benchmark for idle fleets had stopped working, and no test had noticed.
 - **Decision.** The leader's cost follows the work, and not the fleet or the queue. It keeps the fleet's figures as workers change, and visits only the busy. A job that waits has no state for
   its tasks. A new leader begins with the unproven ones. A full grid gives each newcomer its own time to return.
-- **Result.** A tiny job among 100,000 workers takes 0.29 s, and that failover 2.6 s, with 10 million tasks queued in 3 GB. **A surge slows jobs while it arrives, and a swarm of 100,000 has not finished.** See [the figures](#figures).
+- **Result.** A tiny job among 100,000 workers takes 0.29 s, and that failover 2.6 s, with 10 million tasks queued in 3 GB. [100,000 workers finalize 1.6 million tasks in 335 s](#on-a-quiet-machine). **[A surge still slows a job 1.5 times](#on-a-quiet-machine) while it arrives.** See [the figures](#figures).
 - **Status.** Current. The code is `state/census`, `state/task_room` and `state/takeover` in the scheduler, and `gateway/capacity` in the coordinator.
 
 ## Idle workers
@@ -26,7 +26,7 @@ A job's end now goes to the notaries, and to the workers that were given any of 
 But a worker already drops, at each inventory, all that belongs to jobs which it does not list. Its idle connections time out.
 
 These still visit the whole fleet: the first job of a program (two rankings outlive their jobs), the note of accounts for the next leader (every 100 s at this size), a draw of auditors that meets accounts without the
-job's program, and a placement that no worker suits. We left the draw alone because results rest on it. Each gateway also checks once a second that its sessions are still admitted.
+job's program, and a placement that no worker suits. We left the draw alone because results rest on it.
 
 ## Queued tasks
 
@@ -107,7 +107,74 @@ That guess was only a part. These runs had 12 to 20 cores of a busy machine, and
 A heap profile of 250 workers has no single culprit. Connections hold about a quarter of what the job adds, and the records of fetched pieces a fifth.
 
 ## Later tries at the surge and at 100 TB
-A newcomer that is told to wait over 30 s now tries no other coordinator, which should save two handshakes of three. That has not been timed.
+A newcomer that is told to wait over 30 s now tries no other coordinator, which should save two handshakes of three. It is timed [below](#the-surge-again).
 
 A tenth of the 100 TB job, with tasks of the full size, simulates at 1.95 times its floor on 4 Gbit/s, and 2.38 on 1 Gbit/s (`profile tenth 61 --bases 4.76e12 --workers 10000 --mappers 800 --reducers 500 --graph-tasks 50000`).
 80 TB on 100,000 PCs takes 2.76 with that seed. There the operator's link idles for about 1,000 s after the last mapper, which is what one home line needs for a mapper's 2.8 GB. Smaller mappers at the end of an upload should shorten that. They are not built.
+
+## The swarm finishes
+
+`swarm --workers 100000 --coordinators 7 --legs rough --t 600` now finalizes 1,601,561 tasks in **422 s**, with the reference's root. **Its shuffle is now 1,000 by 4,000.** We did not make pieces cheaper: 4 million take the workers about 15 GB,
+so 4,000 by 4,000 would still not fit. Each row is one run of a release build with that shuffle, on a machine whose other cores were busy. The changes were not run apart, so the only figures for one by itself are shares of a profile.
+
+| Build | Cores (coordinators') | What happened |
+|---|---|---|
+| 83f7fabc | 20 (3) | Up to 2,300 shards a second until 90 s, and then about 150. Stopped at 172 s, with 7% proven. |
+| The allowance, sealers and reviews | 28 (5), five of them shared with compilers | 1,400 to 4,400 a second. After the leader's death every session was lost. Stopped 100 s later. |
+| And the greeting, more attempts, and the lab's addresses | 20 (3) | **678 s,** right root. Status p99 154 ms, failover 13.9 s, largest coordinator 4.9 GB. The coordinators' cores were full, and scheduling stopped twice more, at least once by an election. We profiled it as it ran. |
+| And one full coordinator a round | 23 (4) | **422 s,** right root. Status p99 96 ms, failover **7.7 s,** largest coordinator 3.1 GB, all processes 72 GB. 11 convictions. About 6,000 shards a second. |
+
+- **The backstop attacked a healthy job.** Its allowance counted the PCs' time and not the leader's, so it was about a minute for a stage that takes six to hand out. It made 104,481 rescues of tasks that only stood in line.
+  Those go to random accounts, so a joint seal's members were on hundreds of workers, and liars broke the seals: 732 lies by 172 s, against 11 in the whole last run. An allowance now has a second more for each 1,000 tasks of the job.
+  That lengthens the promised bound: a stall that only the backstop finds costs this job 28 minutes. Our first guesses were the summarizing tasks' dials, and rivals of late attempts. `assay_rescues_total` settled it.
+- **A sealer was reconsidered after each of its members,** and each look visited all 400. That was about a tenth of the leader's CPU. It now gets one look after them all.
+- **Gateways checked every session's admission every second,** for 9% of the coordinators' CPU. With 2,000 a second it is 2%. The leader still refuses a suspended worker at once.
+- **A slow start of a new leader shed the fleet.** Gateways were linked 10 s after the election, since the greeting waited for the scheduler to be built. They give up after five. Now the greeting comes first.
+  Building still takes 2.8 to 4.2 s with 1.2 million tasks unproven, which is a large part of why this failover misses 4 s.
+- **4,096 tiny attempts are ten workers** when 400 share a seal and a core. No role's cores were full, so joint seals now get 16,384. We tried no other number.
+- **The lab ran short of ports.** With over 14,000 connections from one address to a server, `connect` took up to two thirds of the workers' CPU. Hosted workers now dial from their own addresses.
+- **Six coordinators with 20,000 files each hold only 95,424 sessions,** and the killed leader is not restarted. So three quarters of the job run with that many. The 4,600 left outside tried all six in every round, for over a quarter of the
+  coordinators' CPU. A round now asks only one of those that were full.
+
+A joint seal may now have 1,024 members, which covers a shuffle of 2,000 by 2,000 at this size. That shape has not been run again.
+
+## The surge again
+
+`surge`, on 20 cores, of which the three coordinators share two. One run each. The first job is the one during which the newcomers arrive.
+
+| | Calm job, s | First, s | Second, s | Coordinators' CPU-seconds: calm, first |
+|---|---|---|---|---|
+| 83f7fabc | 12.1 | 29.7 | 28.6 | 20, 56 |
+| Newcomers are put off before the handshake, once 1,500 wait | 12.3 | 25.8 | 12.6 | 16, 49 |
+| Instead, beyond 200 at once and 50 a second | 13.2 | 23.1 | 12.1 | 15, 43 |
+| The same, with all folders in memory | 10.0 | 18.1 | 11.6 | 14, 36 |
+| **And their first question about the roster is put off too** | 9.1 | **11.9** | 10.1 | 12, 21 |
+| The same, with all folders in memory | 10.8 | **10.8** | 10.5 | 14, 20 |
+
+A worker with no outputs and no session so far offers a second protocol name in its first TLS message. A full coordinator may answer that with an alert, and the worker stays away for one to ten minutes (`https/src/shedding.rs`).
+
+That alone gained little in the first job, and handshakes were still 44% of the profile. **We had overlooked three of a newcomer's four:** before it shows its invitation, it asks every coordinator for the roster.
+We first blamed the questions that it repeats later, and putting those off changed nothing. Now the first one waits, but only if most coordinators say so, and it is never left out.
+
+A newcomer now costs the coordinators 0.2 to 0.3 ms, its account included, where it cost 1.8. The default command still misses the aim: 1.31 for the first job, and 1.15 over three. With `TMPDIR` in memory nothing was lost.
+So the rest seems to be 30,000 folders that are made on the disk of the coordinators' logs. But calm jobs differ by a fifth between these runs, so one pair does not prove that.
+
+## What an independent check found
+| Finding | Mend |
+|---|---|
+| One full coordinator, or one forged alert, kept newcomers from the other two for up to ten minutes. | A newcomer asks them all again, which costs little now that most answers need no handshake. It waits long only if most are full. |
+| When a full grid's coordinators restarted, newcomers took the places of five of six holders. | For one lease, each coordinator keeps its share of the places for those who were at work. One newcomer still slipped in, in one of five runs, before the log was applied. So newcomers now wait until the ledger is current, and the lease counts from the first that finds it so. |
+| Two full coordinators in a surge put off a newcomer's question about the roster, and so kept it from an empty third for up to ten minutes. | It waits only if none answers. Otherwise it asks them all in a way that cannot be put off, which costs the full ones a handshake each. One or two of twelve were still out after 45 s, probably because the restarted third keeps its places for a lease and a round then asks only one of the three. |
+| Once most coordinators had been full, however briefly, a worker obeyed any one's long wait. | It keeps each one's latest wait, and sleeps for the shortest, if most have asked for one. |
+
+## On a quiet machine
+These are of commit f15a1996 on all 32 cores, one run each.
+
+The swarm of 100,000, with seed 77, took 335 s and gave the reference's root. It had 16 convictions and status at 52 ms at p99. Work resumed 5.2 s after the leader's death, and the largest coordinator took 3.1 GB. No ETA was within a quarter.
+
+| The surge | Three jobs before, s | Three after |
+|---|---|---|
+| All folders on one disk | 6.4, 5.6, 6.1 | 9.2, 7.7, 8.3 |
+| In memory, beside another run's cleaning up | 6.5, 5.4, 5.4 | 7.8, 6.0, 6.4 |
+
+So the lab's disk is not the whole cause, as we had hoped. The first job costs the coordinators twice the CPU. The later ones cost them no more than before, and we do not know why they are slower. Asking every coordinator may have added to both.

@@ -41,7 +41,7 @@ Those two jobs, which lose a fifth of their workers when every disk is full, sti
 Without that hope, the worst of 25 sizes of disk takes 200 s.
 
 ## The stall came back twice
-[Two more runs of 20 TB](runs/twenty-terabytes.md#20-tb-again) stalled with 1% of the mappers left. None of these mends has run at that size.
+[Two more runs of 20 TB](runs/twenty-terabytes.md#20-tb-again) stalled with 1% of the mappers left. These mends have since run [at 4 TB](runs/twenty-terabytes.md#4-tb-on-disks-as-tight).
 
 | Cause | Mend | Simulated |
 |---|---|---|
@@ -64,11 +64,36 @@ In the simulator a withholder ends up as one worker of five, and the job takes 1
 
 One seed of the faults in passes then showed three older ways to wait in vain for room: on a worker whose slots were all late, on the withholder itself, and behind a sampled audit. And a liar's inflated size was charged to the honest worker who restored its output. All four are mended, and 4,000 seeds end.
 
-**Still open.** A worker that takes tasks and never answers has the emptiest disk, so it is given them again and again. Simulated, that makes a job three to four times as long. On real processes, at commit 95eec1fe, it is worse, and we do not know why:
+## A worker that never answers
+It always has the emptiest disk, so it was given tasks again and again. Simulated, that made a job three to four times as long. On real processes it all but stopped the job, and we blamed the disks.
+A trace showed another cause. A rival is expected to wait behind the queue, at the pace of the attempts that are running. When the staller had the only two, and the rest of the stage waited for its quota, that came to 80 s for a task of one.
 
-| 400 Mbases; the honest workers that are lost | Seconds |
-|---|---|
-| No liar; five are paused. The same with a silent worker and large disks (both on an earlier commit) | 59; 81 |
-| A withholder; five are killed, and so is each leader | 222 |
-| Three kinds of liar, in two runs | Over 300 |
-| **A silent worker; five are paused, in two runs** | **A seventh of the reducers were done after 600** |
+These are the simulator's mean seconds over twelve sizes of disk, with half of the honest workers lost. With no liar the job takes 161 to 163. The rows say which rules were on.
+
+| Rules | A staller | A withholder |
+|---|---|---|
+| None | 604 | 580 |
+| **A.** A queue excuses an attempt only while the stage finishes something. | 585 | 558 |
+| A and **B:** a worker that is known for delays then gets no margin. | 485 | 532 |
+| A and **C:** each pass has its own budget for rivals. | 528 | 502 |
+| **D** alone: a task's input leaves out the result files of the stage before. The last task had seemed to need all of the result, so it went to the emptiest disk, and was given minutes. | 399 | 581 |
+| A to D | 260 | 484 |
+| A to D, and **E:** passes do without a worker that ran late and has finished nothing since. | 215 | 442 |
+| A to E, and **F:** a shuffle that takes over nine tenths of the room is cut. One that just fitted had left room for one reducer in the whole fleet. | **212** | **282** |
+
+Leaving out everybody on probation, in place of E, gave 508 and 426 beside A to C. In a small fleet most honest workers are on it too.
+
+On ten real workers, with 400 Mbases, one run each in a development build on a busy machine:
+
+| Liars; other faults | Before, s | After, s |
+|---|---|---|
+| A silent worker; five others are paused | A seventh was done after 600 | 55 |
+| A silent and a slow one; the same | Over 300 | 235 |
+| Three others; four workers are killed, and so is each leader | Over 300 | 82 |
+| Three more; three workers are replaced every 10 s | Over 300 | 191 |
+
+The second row first stayed over 300. With most accounts blamed, the leader took it for an outage and forgave the silent one too. So one that has finished nothing now gets one task at a time, even when forgiven.
+In the last row a lone reducer waits for a withholder, and nobody believes one reader. We left that: believing every repair would let one liar have a sixteenth of a large job's mappers run again.
+
+An independent check then saw a job stand for 63 s while leaders changed, with its first reducer on a silent worker. Rule A had needed one finished task, and now does not. That seed now pauses for 25 s.
+One holder among three that serves nothing still makes a job of 15 s take over 200.

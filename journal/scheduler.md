@@ -75,5 +75,15 @@ Failing lines vary by about a tenth from any change at all.
 | Overtaken reducers; minor holders; blaming readers; overcommitting for locality; avoiding strict NATs; the shortcut for tiny transfers | 3% at most | They are for attacks, pipelines and sizes that these profiles lack. |
 | More slots for reducers, and a wider window while the input is slow | **-5%** on `pilot`, -2% on `miniature`, in six more seeds | |
 
-Commit d0f635b1 deleted the last two. Then a liar added two passes to a job, and the ETA missed its test, so both are back. The liar's gain had [another cause](passes.md#hostile-workers-in-a-small-fleet), so the slots are worth a second try.
-**No constant has gone,** and 129 remain. We had expected several policies to be idle since the shuffle changed, and most still pay.
+Commit d0f635b1 deleted the last two, and they came back when two tests failed. They are gone now, for 3% on `pilot` and 5% on `computing`, since each failure had a cause of its own:
+
+- A liar added two passes, because the larger outputs of notaries' runs had become the stage's usual size.
+- A job waited an hour behind an idle upload's reducers, because one free slot counted though its worker had failed at the task.
+- [The ETA](eta.md#one-tail) allowed too much for the last task.
+
+**130 constants remain,** with two that large swarms needed. We had expected several policies to be idle since the shuffle changed, and most still pay.
+
+The same traces showed reducers of 280 s piled five to a core, beside idle cores, since nothing was known of their time when they were placed. Taking a user's stage to be as heavy as the one before took `computing` from 1,714 to 1,466 s.
+With stallers it went from 2,372 to 2,175, and to 1,995 once a staller's waiting reducers were moved. Giving all its attempts rivals at once did less, and cost a calm job 18%.
+
+Four more tries at the end of `homes` gained too little to keep, over six seeds: a notary that summarizes without waiting for a worker (0%), less patience with holders of tables (0%) or with all holders (2% faster, and `pilot` 2% slower), and a window of reducers that is wider or narrower by half (`pilot` 2 to 3% slower).

@@ -70,3 +70,23 @@ Such liars still cost 9%. About a seventh of the audits read from the notaries, 
 piece, against a second checksum under a key of its own. It would catch every such lie for no bytes, but notaries would compute that checksum for every k-mer that they take in, and their cores are what limits a real upload. It is not built.
 
 We guessed that those audits were by PCs which cannot connect to the mapper, since they are a seventh of all too. Drawing only the others (commit 5710778a) took `tenth` from 3,933 to 3,917 s in four seeds, and the operator's bytes from 1.28 to 1.25 times the input. It was not kept.
+
+## Keeping auditors off the notaries' link gains nothing
+We took those audits for a tenth of the main job's time. An auditor's request waits behind reducers at the mapper, and after a second it asks a notary too. Commit c6efebc1 tried two cures in the simulator alone, and the next one removed them.
+
+| `tenth`, seeds 61 to 63 | Times that notaries sent the input | Over the roofline | The same with `--lie-in 0` |
+|---|---|---|---|
+| As it is | 1.23, 1.24, 1.23 | 1.33, 1.29, 1.29 | 1.32, 1.25, 1.30 |
+| No notary is asked while the mapper can be dialled | 1.14, 1.14, 1.18 | 1.27, 1.28, 1.28 | 1.32, 1.27, 1.36 |
+| No notary is ever asked | 1.06, 1.06, 1.05 | 1.29, 1.27, 1.28 | 1.29, 1.33, 1.34 |
+
+The bytes fell and the time did not, presumably because notaries serve audits last. A liar could also have escaped its audit by starving it.
+
+**Smaller mappers looked far better, until we ran the full size.**
+
+| Over the roofline | As planned | Twice the mappers | Four times | Twice the reducers | Twice both |
+|---|---|---|---|---|---|
+| `tenth`, seeds 61 to 63 | 1.33, 1.29, 1.29 | 1.17, 1.15, 1.16 | 1.16, 1.17, 1.16 | 1.24, 1.26, 1.18 | 1.25, 1.22, 1.21 |
+| `tidewater`, seeds 21 and 22 | 1.33, 1.39 | 1.32, 1.38 | | | |
+
+At full size the last mapper ends sooner, but the operator's link still idles for 320 to 430 s between its two busy spells. So the planner is unchanged, and `tenth` is no guide to widths. We have not found out why they differ.

@@ -251,3 +251,20 @@ machine of the same kind, other changes had come in, and sealing alone went from
 
 **Wrong guesses.** We expected to have to take summonses out of the leader's loop, and to make its reviews cheaper. Neither was needed once the queue in front of it was short. The first limit, 16,384, was chosen to be
 above any rate, and only made that queue two seconds long.
+
+## Auditors spread the shuffle
+
+The test of 1,000 workers failed once, with 3.6 times the calm run's dials where 1.0 is usual. Four such swarms side by side on 16 cores showed it in 5 runs of 16, and each of those had hundreds of audits.
+
+Once a mapper has lied, all are audited, by workers drawn from the whole fleet. Each auditor kept its output as a reserve. We first blamed the new leader, which took every holder for one of the shuffle's workers.
+That was true, but mending it left 8 runs of 16 bad. Whenever a real member left, its ten outputs were served by ten auditors, and every reducer's worker dialled them all.
+
+| | Simulated dials: calm | 12 holders leave | The leader changes | Real processes, 16 runs: dials, median (worst) |
+|---|---|---|---|---|
+| Before | 16,900 | 26,800 | 59,900 | 9,300 (37,200) |
+| A new leader counts only producers as members | 16,900 | 26,800 | 16,400 | 11,400 (28,500) |
+| Instead, the auditor discards its output | 17,000 | 14,000 | 18,300 | |
+| **Both** | 17,000 | 14,000 | 16,800 | 7,800 (11,100) |
+
+An auditor discards only where making the output again costs fewer bytes than those dials, and never for a user's kernel. So the 20 TB job keeps its reserves.
+The machine's load differed between the rows, so their times say nothing. The test itself is unchanged.

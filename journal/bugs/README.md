@@ -44,6 +44,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-outlasts-two-stores](backup-outlasts-two-stores.md) | Disks that were replaced during a backup did not get back what it needed |
 | [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
+| [ballast-let-go-too-late](ballast-let-go-too-late.md) | A coordinator exited on a full disk before it let go of its ballast |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
 | [bam-refused-by-quota](bam-refused-by-quota.md) | A BAM file with large tags was refused for a quota that it fitted |
@@ -84,6 +85,7 @@ A limit was also often written into the documents where a few lines would have m
 | [cut-off-notary-shows-as-ready](cut-off-notary-shows-as-ready.md) | A notary that workers could not reach showed as ready, and made jobs several times slower |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [damaged-stamp-looks-newer](damaged-stamp-looks-newer.md) | A damaged `FORMAT` file passed for a later release's |
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
@@ -162,6 +164,7 @@ A limit was also often written into the documents where a few lines would have m
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
+| [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal can wait 30 s on a connection that was dropped in silence |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [look-up-refuses-redirects](look-up-refuses-redirects.md) | A look-up failed at a page that redirects |
 | [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
@@ -259,6 +262,7 @@ A limit was also often written into the documents where a few lines would have m
 | [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
+| [places-kept-for-nobody](places-kept-for-nobody.md) | A restarted coordinator keeps places for workers that have moved to others |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |

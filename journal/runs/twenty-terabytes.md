@@ -4,7 +4,7 @@
 - **Plan.** Rent disks and not cores: machines of one core, 4 GB of memory and 25 GB of free disk. Each is a notary or a worker, and the notaries' machines also make and upload the reads.
   The input has two copies, and no link is limited. **So this tests volume, and not home lines.** Each rung's question was written before it ran, and a rung is climbed only if the one below holds.
 - **Result.** 20 TB finalized in 32 minutes, in one run that we had to help once. Its total and 15 million sampled k-mers agree with an independent count.
-  **Two more tries without help stalled, and we stopped them.** Their causes are mended, but that has been shown only in the simulator and in unit tests.
+  **Two more tries without help stalled, and we stopped them.** With their causes mended, [4 TB on disks as tight](#4-tb-on-disks-as-tight) ran with no help. 20 TB has not run since.
 
 | Rung | Question | Stop it if |
 |---|---|---|
@@ -86,6 +86,25 @@ It has the same machines and reads, so the root must be the one that was checked
 | Then | Most workers gave up mapper after mapper for want of disk. | The same began. Three machines had also been lost. |
 
 [passes.md](../passes.md#the-stall-came-back-twice) has the three causes and their mends. We began the second try knowing of one of them, in the hope that no pass would be halved. A small cluster with disks as tight would have shown all three for a fifth of the cost.
+
+### 4 TB on disks as tight
+**With those mends, does a job that fills the disks during its upload run to its end with no help?** One machine ran 4.8 Gbases in three passes on disks as tight, but from a file, and too quickly for early reducers to fill them.
+This is a fifth of the 20 TB run: 64 notaries, and 104 workers with 7.4 GB each. Its mappers are a third as large, so one takes the same share of a disk. We predict 1,900 s and 115 core-hours, and stop it if nothing is committed or proven for three minutes.
+
+**Yes.** Commit 6f1d4c9f, with a trace of the scheduler added, finalized in 1,229 s, of which 409 were the upload. It cost 65 core-hours, on 102 machines.
+The root is b786c95c, which `lab check` had confirmed in the first run. All three liars were convicted, and nobody else.
+
+| | |
+|---|---|
+| Passes | Two, and neither was halved |
+| Mappers that were expected at first; that came | 1,939; 1,956. The last ran as they came. |
+| Outputs made again, beyond the second pass's mappers | 113 of 84,036 |
+| Tasks run by notaries; times that the input was sent | 472; 2.2 |
+| Attempts that found their disk full | 384, all on two liars. A lab liar keeps every piece, and so twice what the leader has counted. No honest worker's log has one. |
+| Status at p99 | 22 ms |
+| The ETA | It put the end at 3,200 s all through the first pass, and within 150 s of the truth for most of the second. [That is mended](../eta.md#passes-after-an-upload), in the simulator. |
+
+20 TB should take as long on five times the machines, or 320 core-hours. Only 230 were left.
 
 ### Closing the upload
 The close has both holders read every part through. Commit f26118ca skipped that for a file which the same process had just written, and whose time of change was the same. An independent check flipped a bit beneath the file system, and the job was acknowledged without its input. Commit 6e44535a removed the shortcut, and `silent-damage` is now a test.

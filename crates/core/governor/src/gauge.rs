@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-/// The shortest round trip is remembered for between one and two of these. A longer route is believed after that.
-const MEMORY: Duration = Duration::from_secs(300);
+use crate::params::MEMORY;
 
 /// One probe that was answered.
 #[derive(Clone, Copy, Debug)]

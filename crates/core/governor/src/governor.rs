@@ -7,8 +7,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-/// How often a line that is in use should be probed. The rate moves once for each answer.
-pub const PROBE_PERIOD: Duration = Duration::from_millis(100);
+use crate::params::{DRAIN_TIME, PROBE_PERIOD, QUEUE_MAX, STALE_AFTER};
 
 /// In bytes a second: 1 Mbit/s, which most lines can take.
 const FIRST_RATE: f64 = 125_000.0;
@@ -16,10 +15,6 @@ const FIRST_RATE: f64 = 125_000.0;
 const RATE_MIN: f64 = 12_500.0;
 /// A home's downlink is about five times its uplink, and a task that waits for its input leaves the uplink idle.
 const DOWNLINK_RATE_MIN: f64 = 5.0 * RATE_MIN;
-/// A longer wait than this is a queue. Less may be one burst of our own, or Wi-Fi.
-const QUEUE_MAX: Duration = Duration::from_millis(15);
-/// A cut aims to drain the queue in this time, which must be longer than it takes to see the effect.
-const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// The share by which the rate rises at each probe, just after a cut, and [`STEPS_TO_FULL_GROWTH`] probes later.
 const GROWTH_MIN: f64 = 0.005;
 const GROWTH_MAX: f64 = 0.4;
@@ -34,8 +29,6 @@ const CUT_FACTOR_MAX: f64 = 2.0;
 /// Probes take this many turns in a round, each with a server of its own if there are enough. The median of a round's
 /// waits ignores a stray delay, or one busy server.
 pub const TURNS: usize = 3;
-/// A turn whose probes have gone unanswered for this long is left out.
-const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// The line, as one probe found it.
 #[derive(Clone, Copy, Debug)]

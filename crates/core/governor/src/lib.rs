@@ -13,6 +13,9 @@
 
 mod gauge;
 mod governor;
+mod params;
 
 pub use gauge::{Probe, QueueGauge, Queues};
-pub use governor::{Governor, PROBE_PERIOD, Sample, TURNS};
+pub use governor::{Governor, Sample, TURNS};
+
+pub use crate::params::PROBE_PERIOD;

@@ -11,7 +11,7 @@ use assay_protocol::{Needed, StorageState};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClosedInput, Ledger, intake::OpenUpload, load::Load, room::Footprint};
+use crate::{ClosedInput, Ledger, load::Load, open_upload::OpenUpload, room::Footprint};
 
 /// Identifies a dataset by the job under whose id the store keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ mod job;
 mod kept_input;
 mod load;
 mod members;
+mod open_upload;
 mod order;
 mod publication;
 mod quota;
@@ -59,7 +60,7 @@ pub use early::{Extension, OpenInput};
 pub use format::{EarlierSnapshot, Format, Snapshot, Tables};
 pub use format_3_pause::RetentionMark;
 pub use handover::{Handover, HandoverNote, NotedPass, NotedWait, RescueStep};
-pub use intake::{Submission, Terms, Upload};
+pub use intake::Submission;
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
 pub use kept_input::{ClosedInput, KeptInput};
 pub use load::{Bounds, Resource};
@@ -74,6 +75,7 @@ pub use sources::{FILES_MAX, FinishedSource};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
+pub use crate::open_upload::{Terms, Upload};
 use crate::{
     dataset::{Contents, Dataset, DatasetId},
     load::Load,

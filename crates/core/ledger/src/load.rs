@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Refusal, Upload, dataset::DatasetId};
+use crate::{Job, Ledger, Refusal, Upload};
 
 /// Something of which the grid can hold only so much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,14 +161,6 @@ impl Ledger {
                 return Err(Refusal::GridFull { resource, wanted, used: all - before });
             }
         }
-        Ok(())
-    }
-
-    /// Makes this the load of an open upload, if the servers can bear it.
-    pub(crate) fn set_upload_load(&mut self, id: JobId, load: Load) -> Result<(), Refusal> {
-        let (dataset, _) = self.open_upload(id)?;
-        self.check_load(&dataset.owner, dataset.load, load)?;
-        self.datasets.update(DatasetId::Input(id), |dataset| dataset.load = load);
         Ok(())
     }
 

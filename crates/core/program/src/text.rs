@@ -7,9 +7,11 @@
 //! another format or filled with junk is refused here. `docs/input.md` lists the damage that nobody can see.
 
 mod bam;
+mod bgzip;
 mod blanks;
 mod contents;
 pub(crate) mod decode;
+mod decoded;
 pub(crate) mod decoder_slots;
 mod junk;
 mod read_ahead;

@@ -29,7 +29,10 @@ use rand::{
 };
 
 use crate::{
-    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, NOTE_PERIOD_MIN, RESCUES_ONE_IN},
+    params::{
+        ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, ALLOWANCE_TASK_RATE, CANDIDATES_MAX, NOTE_PERIOD_MIN,
+        RESCUES_ONE_IN,
+    },
     policy::{audits, needs, outsized, passes, retry},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
@@ -49,6 +52,9 @@ pub struct GridSize {
 /// How long one step of a task may take before the backstop acts: the time that its whole stage would take, if each
 /// account had one slow PC on a very slow line, and every task used all its fuel. The other stages' fuel counts too,
 /// since their tasks may be ahead of it on a core.
+///
+/// All of the job's tasks may also be ahead of it at the leader, however many PCs there are. To rescue those that only wait there
+/// would load the leader further, and scatter the members of joint seals among liars (journal/large-fleets.md).
 pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSize) -> Duration {
     let runs_each = |stage: &Stage| {
         let auditors = if let ProofMethod::FullAudit(auditors) = stage.proof_method { auditors } else { 0 };
@@ -69,7 +75,9 @@ pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSiz
     let attached: f64 = pipeline.program.attachments.iter().map(|piece| piece.bytes as f64).sum();
     let transfer_s =
         (attached + runs_each(stage) * input_bytes as f64 / f64::from(stage.tasks)) / ALLOWANCE_INPUT_RATE;
-    let work_s = f64::from(grid.jobs) * (transfer_s + f64::from(Budget::SLOWDOWN) * compute_s);
+    let tasks: u64 = pipeline.stages.iter().map(|stage| u64::from(stage.tasks)).sum();
+    let dispatch_s = (tasks / ALLOWANCE_TASK_RATE) as f64;
+    let work_s = f64::from(grid.jobs) * (dispatch_s + transfer_s + f64::from(Budget::SLOWDOWN) * compute_s);
     ALLOWANCE_MIN.saturating_add(Duration::try_from_secs_f64(work_s).unwrap_or(Duration::MAX))
 }
 

@@ -145,10 +145,7 @@ impl Forecaster {
                 Resource::NotaryCores => workload.notary_cpu_s - then.notary_cpu_s,
                 _ => done(items, items) - done(items, then.items(resource)),
             };
-            // A notary's link is taken to be as wide outwards as inwards.
-            let rated =
-                if resource == Resource::NotariesOutbound { Resource::NotariesInbound } else { resource };
-            let capacity = workload.capacity(rated).max(self.peak_rates[resource as usize]);
+            let capacity = workload.likely_capacity(resource).max(self.peak_rates[resource as usize]);
             busy.add(resource, if capacity > 0.0 { work / capacity } else { 0.0 });
         }
         busy
@@ -168,8 +165,13 @@ impl Forecaster {
             .map_or(0.0, |(at, then)| (done(items) - done(then.items(resource))) / (now - *at).as_secs_f64());
         let peak_rate = &mut self.peak_rates[resource as usize];
         *peak_rate = peak_rate.max(rate);
-        let (capacity, total) =
-            (peak_rate.max(workload.capacity(resource)), items.iter().map(|it| it.size).sum::<f64>());
+        // A first pass that was mapped during its upload has since sent only a few repairs' input, which says nothing of the next one's pace.
+        let rated = if workload.passes.is_some() {
+            workload.likely_capacity(resource)
+        } else {
+            workload.capacity(resource)
+        };
+        let (capacity, total) = (peak_rate.max(rated), items.iter().map(|it| it.size).sum::<f64>());
         (capacity > 0.0).then(|| ResourceUsage {
             resource,
             done_s: done(items) / capacity,
@@ -207,9 +209,9 @@ fn eta_s(usages: &[ResourceUsage], slowest_line_s: f64, tail_s: f64) -> Option<u
     let notaries_s =
         both(|it| it.left_s) / both(|it| it.utilization).clamp(recent, 1.0_f64.max(recent)).midpoint(peak);
     let path_s = slowest_line_s + most(|it| it.held_up_s);
-    // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. The other two
-    // figures cover some of that task already.
-    let left_s = (workers_s + tail_s).max(notaries_s.max(path_s) + tail_s / 2.0);
+    // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
+    // figure covers some of that task already.
+    let left_s = workers_s.max(notaries_s).max(path_s) + 0.75 * tail_s;
     (recent >= UTILIZATION_MIN).then(|| left_s.ceil() as u64)
 }
 
@@ -236,6 +238,19 @@ mod tests {
         assert_eq!((steady.work_done_percent, steady.eta_s), (50, Some(32)));
         let late_start = forecast_after(64, |second| 15.625 * (second - 32.0).max(0.0));
         assert_eq!(late_start.eta_s, Some(32));
+    }
+
+    #[test]
+    fn the_input_of_a_later_pass_is_not_expected_at_the_pace_of_a_few_repairs() {
+        let mut forecaster = Forecaster::default();
+        for second in 0..=50 {
+            let mut workload = ResourceNeeds::with_capacities([10.0, 0.0, 100.0, 0.0, 0.0]);
+            workload.passes = Some([1.0, 1.0]);
+            workload.add(Resource::WorkerUplinks, 2000.0, second as f64 / 200.0, 0.0);
+            workload.add(Resource::NotariesOutbound, 2000.0, 0.49 + second as f64 / 10_000.0, 0.0);
+            forecaster.observe(Duration::from_secs(second), workload);
+        }
+        assert!((150..=152).contains(&forecaster.latest().unwrap().eta_s.unwrap()));
     }
 
     #[test]

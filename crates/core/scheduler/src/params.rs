@@ -64,6 +64,8 @@ pub const ALLOWANCE_MIN: Duration = seconds(60);
 /// An account is taken to get through a job's input at this many bytes a second. A k-mer job sends 2.4 times its input,
 /// so this is an uplink of 0.15 Mbit/s that is never idle.
 pub const ALLOWANCE_INPUT_RATE: f64 = 8000.0;
+/// Busy coordinators are taken to get through this many tasks a second. Quiet ones manage over ten times as many.
+pub const ALLOWANCE_TASK_RATE: u64 = 1000;
 /// A stage has one rescue at a time for this many accounts. Jobs share them.
 pub const RESCUES_ONE_IN: u32 = 16;
 
@@ -143,8 +145,6 @@ pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;
 
 /// Attempts for each core, so that a worker fetches and reports while it computes.
 pub const ATTEMPTS_PER_CORE: u32 = 4;
-/// Reducers mostly wait for their last pieces, and the fastest uplink deserves several times its share of them.
-pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
@@ -192,6 +192,9 @@ pub const BATCH_TASKS: u32 = ATTEMPTS_PER_CORE * OVERCOMMIT_FOR_REPAIR;
 /// A stage of batches has at most this many attempts under way. At a second each, that is as many as notaries can seal. More
 /// would only queue for the leader, and the notaries' summonses and findings would wait behind them.
 pub const TINY_ATTEMPTS_MAX: u32 = 4096;
+/// The hundreds of members of a joint seal queue for one worker's core, and not for the leader. So it takes this many to keep a
+/// few dozen workers busy.
+pub const JOINT_ATTEMPTS_MAX: u32 = 4 * TINY_ATTEMPTS_MAX;
 /// The attempts that gather their outputs read at most about this many at once. An assignment lists its sources, and listing all
 /// 396,000 in the same second took 250 MB of the leader's memory.
 pub const TINY_SOURCES_MAX: u32 = 32_768;

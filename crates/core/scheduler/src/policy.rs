@@ -29,6 +29,7 @@ pub(crate) mod seals;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
 pub(crate) mod sources;
+mod standing;
 pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;

@@ -10,9 +10,7 @@ use crate::{
     state::State,
 };
 
-/// How many of a stage's tasks are looked at, to see how an output divides between the next stage and the notaries.
-const TASKS_SAMPLED: u32 = 64;
-/// How it is taken to divide if none of those tells.
+/// The share of an output that is taken to be for the next stage, until one has shown it.
 const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
 /// No line is taken to be slower than a typical one by more than this. The outputs of one that is get made again elsewhere.
 const LINE_SLOWER_BY_MAX: f64 = 2.0;
@@ -152,23 +150,16 @@ impl StageProgress<'_> {
         StageBytes { read, written, forwarded: written * self.share_forwarded() }
     }
 
-    /// The share of an output that is for the next stage. The ledger has the sizes of pieces only for tasks that write few.
+    /// The share of an output that is for the next stage.
     fn share_forwarded(&self) -> f64 {
         let (pipeline, plan) = (&self.job.pipeline, self.job.pipeline.stage(self.stage));
-        let of_task = |id: TaskId| {
-            let table =
-                self.job.task(id).output.as_ref()?.table.as_ref().filter(|table| table.bytes() > 0)?;
-            let forwarded = table.0.iter().take(pipeline.consumers(id).len()).map(|piece| piece.bytes as f64);
-            Some(forwarded.sum::<f64>() / table.bytes() as f64)
-        };
+        let soft = self.state.stage(self.job.id, self.stage);
+        let measured = soft.forwarded_bytes.get().zip(soft.output_bytes.get());
         match pipeline.consumer_stage(self.stage) {
             None => 0.0,
             Some(_) if plan.extras.is_empty() => 1.0,
-            Some(_) => {
-                let mut sampled =
-                    (0..plan.tasks.min(TASKS_SAMPLED)).map(|index| TaskId::new(self.stage, index));
-                sampled.find_map(of_task).unwrap_or(SHARE_FORWARDED_ASSUMED)
-            }
+            Some(_) => measured
+                .map_or(SHARE_FORWARDED_ASSUMED, |(part, all)| part as f64 / all.max(part).max(1) as f64),
         }
     }
 

@@ -32,7 +32,8 @@ use crate::{
     ALPN, Error, OwnIncarnation, Stream,
     error::with_causes,
     incarnation,
-    server::HEADER_TIMEOUT,
+    params::HEADER_TIMEOUT,
+    shedding,
     socket::{CountedSocket, tune},
     stream,
     tls::{Identity, node_of},
@@ -66,17 +67,32 @@ pub struct ClientOptions {
     pub unsent_bytes_max: Option<u32>,
     /// How much to read from the socket at once. A large buffer saves system calls, and costs memory for each connection.
     pub read_buffer_bytes: usize,
+    /// Is given each socket before it connects.
+    pub prepare_socket: Option<Arc<PrepareSocket>>,
 }
+
+type PrepareSocket = dyn Fn(&TcpSocket) -> io::Result<()> + Send + Sync;
 
 impl Client {
     /// A client with no connection yet.
     pub fn new(key: &SecretKey, options: ClientOptions) -> Self {
-        Self::over(Dialler { identity: Identity::new(key), options, addresses: Arc::default() })
+        Self::over(Dialler {
+            identity: Identity::new(key),
+            options,
+            addresses: Arc::default(),
+            can_wait: false,
+        })
     }
 
     /// A client like this one, which shares none of its connections.
     pub fn apart(&self) -> Self {
         Self::over(self.dialler.clone()).in_incarnation(self.incarnation.clone())
+    }
+
+    /// A client [apart](Self::apart), which a [swamped](crate::Server::shedding_when) server puts off before the handshake.
+    pub fn able_to_wait(&self) -> Self {
+        Self::over(Dialler { can_wait: true, ..self.dialler.clone() })
+            .in_incarnation(self.incarnation.clone())
     }
 
     /// Has each request say which incarnation it comes from.
@@ -112,8 +128,11 @@ impl Client {
         let response = match self.http.request(request).await {
             Ok(response) => response.map(Body::new),
             Err(why) if why.is_connect() => {
-                let why = with_causes(std::error::Error::source(&why).unwrap_or(&why));
-                return Err(Error::Unreachable { peer: to.id, why });
+                let why = std::error::Error::source(&why).unwrap_or(&why);
+                return Err(match shedding::pause_after(why) {
+                    Some(pause) if self.dialler.can_wait => Error::Later(pause),
+                    _ => Error::Unreachable { peer: to.id, why: with_causes(why) },
+                });
             }
             Err(why) => return Err(io::Error::other(with_causes(&why)).into()),
         };
@@ -195,6 +214,7 @@ struct Dialler {
     options: ClientOptions,
     /// Where each server was last said to be.
     addresses: Arc<Mutex<HashMap<NodeId, Vec<SocketAddr>>>>,
+    can_wait: bool,
 }
 
 impl Dialler {
@@ -228,11 +248,18 @@ impl Dialler {
         if let Some(bytes) = self.options.unsent_bytes_max {
             socket2::SockRef::from(&socket).set_tcp_notsent_lowat(bytes)?;
         }
+        if let Some(prepare) = &self.options.prepare_socket {
+            prepare(&socket)?;
+        }
         let socket = socket.connect(address).await?;
         tune(&socket)?;
         let counted = CountedSocket::new(socket, self.options.wire.clone());
         let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), counted);
-        let tls = TlsConnector::from(Arc::new(self.identity.client_config_expecting(node, ALPN)));
+        let mut config = self.identity.client_config_expecting(node, ALPN);
+        if self.can_wait {
+            config.alpn_protocols.push(shedding::CAN_WAIT.to_vec());
+        }
+        let tls = TlsConnector::from(Arc::new(config));
         Ok(Dialled(TokioIo::new(tls.connect(Ipv4Addr::UNSPECIFIED.into(), buffered).await?)))
     }
 }

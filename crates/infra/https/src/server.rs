@@ -22,7 +22,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use assay_limits::{ConnectionLimiter, Origin};
@@ -40,7 +39,7 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{mpsc, watch},
     task::JoinSet,
@@ -52,17 +51,15 @@ pub use self::{
     nodes::{Caller, NodeRoutes, only_for},
     request_limiter::RequestLimiter,
 };
-use crate::ALPN;
+use crate::{
+    ALPN,
+    params::{ACCEPT_RETRY, BUSY_GRACE, HEADER_TIMEOUT},
+    shedding,
+};
 
 /// A server with this many connections is busy, and with half as many again it is full. That is below the usual limit
 /// of 1,024 open files, so clients cannot keep a node from opening its own files.
 const BUSY_CONNECTIONS: usize = 512;
-/// The time allowed for the TLS handshake, and for each request's headers. It also ends idle connections.
-pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
-/// Once the server is busy, a connection has this long to send a request before it is closed.
-const BUSY_GRACE: Duration = Duration::from_secs(2);
-/// The pause after `accept` fails, as it does when the process has run out of file descriptors.
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How many connections may wait to be accepted. Thousands of workers dial together when a job starts.
 const BACKLOG: u32 = 4096;
 /// The first byte of a TLS handshake. No HTTP request begins with it.
@@ -105,6 +102,7 @@ struct Acceptor {
     tls: Option<Arc<ServerConfig>>,
     handshakes: Arc<RequestLimiter>,
     nodes: Option<Arc<NodeAcceptor>>,
+    sheds: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 type Socket = BufReader<TcpStream>;
@@ -123,7 +121,12 @@ impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::server_config).transpose()?;
         let listener = listen(address).map_err(|why| StartError::Bind(address, why))?;
-        let acceptor = Acceptor { tls, handshakes: RequestLimiter::with_reserve().into(), nodes: None };
+        let acceptor = Acceptor {
+            tls,
+            handshakes: RequestLimiter::with_reserve().into(),
+            nodes: None,
+            sheds: Arc::new(|| false),
+        };
         Ok(Self { listener, acceptor })
     }
 
@@ -144,6 +147,12 @@ impl Server {
     /// Serves nodes as well as clients.
     pub fn with_nodes(mut self, routes: NodeRoutes) -> Self {
         self.acceptor.nodes = Some(NodeAcceptor::new(routes).into());
+        self
+    }
+
+    /// Asks `sheds` about each node that is [able to wait](crate::Client::able_to_wait). If it says so, that gets no handshake.
+    pub fn shedding_when(mut self, sheds: Arc<dyn Fn() -> bool + Send + Sync>) -> Self {
+        self.acceptor.sheds = sheds;
         self
     }
 
@@ -253,9 +262,15 @@ impl Acceptor {
         let buffer_bytes = self.nodes.as_ref().map_or(0, |nodes| nodes.routes.read_buffer_bytes).max(1);
         let hello =
             LazyConfigAcceptor::new(Default::default(), BufReader::with_capacity(buffer_bytes, stream));
-        let Some(hello) = in_time(hello, &mut close_requested).await else { return };
-        let is_node = hello.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == ALPN));
-        if is_node && let Some(nodes) = self.nodes {
+        let Some(mut hello) = in_time(hello, &mut close_requested).await else { return };
+        let offers = |name| hello.client_hello().alpn().is_some_and(|mut names| names.any(|it| it == name));
+        if offers(shedding::CAN_WAIT) && (self.sheds)() {
+            let _ = in_time(hello.io.write_all(shedding::ALERT), close_requested).await;
+            return;
+        }
+        if offers(ALPN)
+            && let Some(nodes) = self.nodes
+        {
             let connection = Box::pin(nodes.serve(hello, from, handoffs.clone()));
             let _ = handoffs.send(Handoff::Node(from.ip().into(), connection));
             return;
@@ -306,7 +321,7 @@ async fn serve_http(
 #[cfg(test)]
 mod tests {
     use axum::routing::post;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
 

@@ -5,7 +5,6 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use assay_limits::WireBytes;
@@ -15,9 +14,8 @@ use tokio::{
     net::TcpStream,
 };
 
-/// The kernel closes a connection whose other end has acknowledged nothing, or read nothing, for this long. It also
-/// probes a connection that has been idle for this long, which keeps a home router from forgetting it.
-const DEAD_AFTER: Duration = Duration::from_secs(60);
+use crate::params::DEAD_AFTER;
+
 /// What one segment carries on an Ethernet path, and the Ethernet, IP and TCP headers around it.
 const SEGMENT_BYTES: usize = 1448;
 const HEADER_BYTES: u64 = 14 + 20 + 32;

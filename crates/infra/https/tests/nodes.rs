@@ -67,6 +67,21 @@ async fn a_route_knows_its_caller_and_a_private_one_admits_only_its_keys() {
 }
 
 #[tokio::test]
+async fn only_a_swamped_server_sheds_callers_and_only_those_that_can_wait() {
+    let routes =
+        NodeRoutes::new(key(SERVER), Router::new().route("/who", post(async |it: Caller| Postcard(it.id))));
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap().with_nodes(routes);
+    let swamped = peer(SERVER, server.address().unwrap());
+    tokio::spawn(server.shedding_when(Arc::new(|| true)).serve(Router::new()));
+
+    let patient = client(STRANGER).able_to_wait();
+    let answer = ask(&patient, &swamped, "/who").await;
+    assert!(matches!(answer, Err(Error::Later(pause)) if (60..600).contains(&pause.as_secs())), "{answer:?}");
+    ask(&client(STRANGER), &swamped, "/who").await.unwrap();
+    ask(&patient, &start(8).await.0, "/who").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_client_without_a_key_is_no_caller_and_sees_no_route_for_nodes() {
     let (server, _) = start(8).await;
     for (path, status) in [("/who", "403"), ("/private", "404")] {

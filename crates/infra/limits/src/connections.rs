@@ -7,7 +7,7 @@
 //! 1. Its origin holds at least two more slots than the newcomer's, so the swap makes the shares more equal. If a
 //!    difference of one were enough, honest clients with one connection each would evict each other before any had
 //!    finished.
-//! 2. It has reached [`MIN_AGE`], so that clients which never finish cannot hold their slots for ever.
+//! 2. It has reached [`CONNECTION_AGE_MIN`], so that clients which never finish cannot hold their slots for ever.
 //!
 //! Otherwise the newcomer is refused. To keep a new address out, an attacker needs as many origins as there are slots.
 //! `journal/connection-limiter.md` has the measurements.
@@ -15,7 +15,6 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::IpAddr,
-    time::Duration,
 };
 
 use assay_protocol::network_of;
@@ -23,8 +22,7 @@ use futures::FutureExt;
 use tokio::{sync::mpsc, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-/// A connection younger than this is evicted only to make the shares more equal.
-const MIN_AGE: Duration = Duration::from_secs(30);
+use crate::params::CONNECTION_AGE_MIN;
 
 /// Where a connection comes from, as the unit among which slots are shared: one IPv4 address, or one IPv6 /48.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,7 +105,7 @@ impl ConnectionLimiter {
         let most = *self.held.values().max()?;
         let (&serial, candidate) = self.slots.iter().find(|(_, slot)| self.held[&slot.origin] == most)?;
         let evens_shares = most >= self.held.get(&newcomer).unwrap_or(&0) + 2;
-        (evens_shares || candidate.since.elapsed() >= MIN_AGE).then_some(serial)
+        (evens_shares || candidate.since.elapsed() >= CONNECTION_AGE_MIN).then_some(serial)
     }
 
     fn free_finished(&mut self) {
@@ -126,6 +124,8 @@ impl ConnectionLimiter {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::sync::oneshot;
 
     use super::*;
@@ -153,7 +153,7 @@ mod tests {
         };
         let (early, _first) = (connect(&mut limiter, "192.0.2.1"), flood(&mut limiter));
         let late = connect(&mut limiter, "192.0.2.2");
-        tokio::time::sleep(MIN_AGE).await;
+        tokio::time::sleep(CONNECTION_AGE_MIN).await;
         let _second = flood(&mut limiter);
         assert_eq!((are_open([&early, &late]).await, limiter.in_use()), ([true, true], 8));
     }
@@ -174,7 +174,7 @@ mod tests {
         let mut limiter = ConnectionLimiter::new(1);
         let (slow, early) = (connect(&mut limiter, "192.0.2.1"), connect(&mut limiter, "192.0.2.1"));
         assert_eq!(are_open([&slow, &early]).await, [true, false]);
-        tokio::time::sleep(MIN_AGE).await;
+        tokio::time::sleep(CONNECTION_AGE_MIN).await;
         let late = connect(&mut limiter, "192.0.2.1");
         assert_eq!(are_open([&slow, &late]).await, [false, true]);
     }
@@ -186,7 +186,7 @@ mod tests {
         drop(finished);
         are_open([]).await;
         let _evicted = [connect(&mut limiter, "192.0.2.2"), connect(&mut limiter, "192.0.2.3")];
-        tokio::time::sleep(MIN_AGE).await;
+        tokio::time::sleep(CONNECTION_AGE_MIN).await;
         let _last = [connect(&mut limiter, "192.0.2.4"), connect(&mut limiter, "192.0.2.4")];
         assert_eq!(limiter.held.values().sum::<usize>(), 2);
         assert!(limiter.held.values().all(|&count| count > 0));

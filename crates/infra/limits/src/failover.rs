@@ -1,17 +1,13 @@
 //! Trying the next server, for a request that any of several servers can answer.
 //!
-//! A dead server refuses at once, but a frozen one stays silent, and looks the same as a slow one. There are two ways
-//! to get past it:
-//!
-//! - [`Hedged`] asks the next server *as well*, and keeps waiting for the first. No slow answer is lost, but a slow
-//!   server causes more requests. It suits callers that are few, as clients are.
-//! - [`try_in_rounds`] gives up on the silent server, and asks the next *instead*. A caller never has more than one
-//!   request under way. It suits workers, since 25,000 hedges would multiply the load on servers that are overloaded.
+//! A dead server refuses at once, but a frozen one stays silent, and looks the same as a slow one. So [`Hedged`] asks the
+//! next server *as well*, and keeps waiting for the first. No slow answer is lost, but a slow server causes more requests.
+//! It suits callers that are few, as clients are: 25,000 workers' hedges would multiply the load on overloaded servers.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// A hedged request: the same request to one server after another, without cancelling those that are slow.
 ///
@@ -54,42 +50,11 @@ impl<F: Future, I: Iterator<Item = F>> Hedged<I> {
     }
 }
 
-/// One pass over all servers in [`try_in_rounds`].
-#[derive(Clone, Copy, Debug)]
-pub struct Round {
-    /// How long each server is given. It is passed to the request, which decides which of its steps it covers.
-    pub timeout: Duration,
-    /// How long to wait after every server has failed.
-    pub pause: Duration,
-}
-
-/// Sends `request` to each of `servers` in turn, once for each of `rounds`, and returns the first success.
-///
-/// `servers` is called for each round, so the list and its order may change. The error is that of the last request,
-/// or `None` if there was never a server to ask.
-pub async fn try_in_rounds<S, T, E, F: Future<Output = Result<T, E>>>(
-    rounds: impl IntoIterator<Item = Round>,
-    servers: impl Fn() -> Vec<S>,
-    request: impl Fn(S, Duration) -> F,
-) -> Result<T, Option<E>> {
-    let mut last_error = None;
-    for Round { timeout, pause } in rounds {
-        for server in servers() {
-            match request(server, timeout).await {
-                Ok(answer) => return Ok(answer),
-                Err(error) => last_error = Some(error),
-            }
-        }
-        sleep(pause).await;
-    }
-    Err(last_error)
-}
-
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
 
-    use tokio::time::Instant;
+    use tokio::time::{Instant, sleep};
 
     use super::*;
 
@@ -119,16 +84,5 @@ mod tests {
         assert_eq!(hedged.next().await, Some(1));
         assert_eq!(hedged.running.count().await, 1);
         assert_eq!((asked.take(), began.elapsed()), (vec![1, 9], 9 * SECOND));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn rounds_get_past_a_frozen_server_and_give_a_slow_one_longer_each_time() {
-        let rounds = [1, 4].map(|seconds| Round { timeout: SECOND * seconds, pause: 10 * SECOND });
-        let ask = |server, limit| async move { timeout(limit, answer_after(server)).await.or(Err(server)) };
-        let began = Instant::now();
-        assert_eq!(try_in_rounds(rounds, || vec![1000, 3], ask).await, Ok(3));
-        assert_eq!(began.elapsed().as_secs(), (1 + 1) + 10 + (4 + 3));
-        assert_eq!(try_in_rounds(rounds, || vec![1000, 5], ask).await, Err(Some(5)));
-        assert_eq!(try_in_rounds(rounds, Vec::new, ask).await, Err(None));
     }
 }

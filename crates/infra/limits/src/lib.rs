@@ -15,12 +15,15 @@ mod disk;
 pub mod failover;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub mod heap;
+mod params;
 mod rate;
 mod token_bucket;
 mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
 pub use disk::{DiskClaim, DiskReserve};
-pub use rate::{BURST, Link, LinkDirection, RateLimiter};
+pub use rate::{Link, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;
+
+pub use crate::params::BURST;

@@ -31,10 +31,11 @@ use tokio::{
 };
 use tokio_util::bytes::Bytes;
 
-use crate::{TokenBucket, WireBytes};
+use crate::{
+    TokenBucket, WireBytes,
+    params::{AVERAGING_PERIOD, BURST, DEFICIT_MAX, LINE_DEFICIT_MAX},
+};
 
-/// How much idle time is saved up. It makes up for timers that fire late, and for nothing more.
-pub const BURST: Duration = Duration::from_millis(25);
 /// On a fast link a quantum lasts 5 ms, which is 62 kB at 100 Mbit/s.
 const QUANTA_PER_SECOND_MAX: u64 = 200;
 /// Each quantum wakes both ends and draws an acknowledgement, so on a slower link it has 16 packets...
@@ -49,12 +50,6 @@ const PACKET_PAYLOAD_BYTES: u64 = 1150;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 /// Each quantum pays off at most this many quanta of deficit, so that streams keep moving under any burst of dials.
 const DEFICIT_QUANTA_PER_QUANTUM: u64 = 2;
-/// Twice what 2,000 dials cost at 2 Mbit/s. More is written off, or a stranger's flood could slow us for days.
-const DEFICIT_MAX: Duration = Duration::from_secs(120);
-/// The line does not remember: by this time, its queue has either drained or overflowed.
-const LINE_DEFICIT_MAX: Duration = Duration::from_millis(250);
-/// The period over which [`RateLimiter::spare_bytes`] holds the wire against the limit.
-const AVERAGING_PERIOD: Duration = Duration::from_secs(10);
 /// A receiver cannot slow down what it has not asked for, such as other peers' dials. So it leaves this much of a
 /// download limit unused, but no more than a fifth. That is room for a burst of 250 kB in any ten seconds.
 const HEADROOM_BYTES_PER_SECOND: u64 = 25_000;

@@ -22,7 +22,7 @@ use crate::{
     Connection,
     census::Census,
     junk::JunkMeter,
-    quic::HANDSHAKE_TIMEOUT,
+    params::HANDSHAKE_TIMEOUT,
     rendezvous::Rendezvous,
     slots::{FULL, Slots},
 };

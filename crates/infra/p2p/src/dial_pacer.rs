@@ -9,7 +9,6 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use assay_commitment::NodeId;
@@ -19,8 +18,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-/// How long Linux, which most routers run, keeps a UDP flow.
-const ROUTERS_REMEMBER: Duration = Duration::from_secs(120);
+use crate::params::ROUTERS_REMEMBER;
+
 /// So our dials fill at most 2,900 entries, and a reducer of 2,000 mappers needs 75 s at the least.
 const NEW_PEERS_PER_SECOND: f64 = 20.0;
 const NEW_PEERS_AT_ONCE: f64 = 500.0;

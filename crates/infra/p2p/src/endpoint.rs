@@ -4,7 +4,6 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
-    time::Duration,
 };
 
 use assay_commitment::{NodeId, SecretKey};
@@ -19,14 +18,13 @@ use crate::{
     ClockReading, Connection, Listener, PacketSize,
     accept::HANDSHAKES_MAX,
     dial_pacer::{DialPacer, DialTurn},
-    quic::{self, HANDSHAKE_TIMEOUT, STREAM_WINDOW_BYTES},
+    params::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT},
+    quic::{self, STREAM_WINDOW_BYTES},
     rendezvous::Rendezvous,
     shaper::Shaper,
-    socket::{QuicSocket, Socket},
+    socket::{Socket, quic::QuicSocket},
     survey,
 };
-
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The settings of one [`Endpoint`].
 #[derive(Clone)]

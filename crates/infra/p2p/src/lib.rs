@@ -25,6 +25,7 @@ mod introducer;
 mod junk;
 mod mac;
 mod packets;
+mod params;
 mod quic;
 mod rendezvous;
 mod shaper;

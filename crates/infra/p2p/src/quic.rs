@@ -1,6 +1,6 @@
 //! How QUIC is tuned: for very many connections that each carry little, from peers who could be anybody.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::tls::Identity;
@@ -14,16 +14,15 @@ use quinn::{
 };
 use quinn_proto::HashedConnectionIdGenerator;
 
-use crate::{Config, accept::HANDSHAKES_MAX, congestion::LossTolerantCubicFactory, mac::MacKey};
+use crate::{
+    Config,
+    accept::HANDSHAKES_MAX,
+    congestion::LossTolerantCubicFactory,
+    mac::MacKey,
+    params::{ACKNOWLEDGEMENT_DELAY, HANDSHAKE_TIMEOUT, KEEP_ALIVE},
+};
 
 const ALPN: &[u8] = b"assay/peer";
-
-/// How often a worker says hello, and pings over a connection that is waiting. Many NATs forget a flow after 30 s of silence.
-/// Whatever arrives puts a ping off, so as a rule only one end sends it. If both routers have forgotten, both do, which opens them again.
-pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
-/// A handshake may take this long. With `KEEP_ALIVE` it makes the idle timeout, of 25 s. The first packet that is sent
-/// into a silence restarts that timer (RFC 9000, 10.1), so a worker may take 40 s to drop a dead connection.
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most streams that each end may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
@@ -39,7 +38,6 @@ const INCOMING_BYTES_MAX: u64 = 8 << 20;
 pub(crate) const SEND_WINDOW_BYTES: u64 = 48 << 10;
 /// Fewer than the ten of a first congestion window, which would otherwise wait for the delay.
 const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 7;
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(60);
 const PACKET_SEARCH_STEP_BYTES: u16 = 1000;
 
 /// After a restart on the same port, the same keys let a worker tell its old peers at once that their connections are gone.

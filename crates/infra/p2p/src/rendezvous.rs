@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::Mutex,
-    time::Duration,
 };
 
 use assay_commitment::NodeId;
@@ -17,12 +16,11 @@ use tokio::{
 
 use crate::{
     mac::{MacKey, Tag, is_same},
+    params::SIGNAL_FIRST_WAIT,
     signal::{Body, Nonce, Pass, Signal},
     socket::Socket,
 };
 
-/// How long a signal's first try waits for an answer. Each later try waits twice as long as the last.
-const FIRST_WAIT: Duration = Duration::from_millis(400);
 /// A dial gives up after six seconds.
 const PUNCH_TRIES: u32 = 4;
 /// Some routers remember a stray packet, and then give their own PC another port for its answer. So the first knocks
@@ -129,7 +127,7 @@ impl Rendezvous {
         let _question = OpenQuestion(self, nonce);
         for tried in 0..tries {
             send(nonce, tried);
-            if let Ok(answer) = timeout(FIRST_WAIT * (1 << tried), &mut answered).await {
+            if let Ok(answer) = timeout(SIGNAL_FIRST_WAIT * (1 << tried), &mut answered).await {
                 return answer.ok();
             }
         }
@@ -208,7 +206,7 @@ fn is_private(address: IpAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{sync::Arc, time::Duration};
 
     use assay_commitment::SecretKey;
     use assay_https::tls::Identity;

@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     introducer::second_address,
-    quic::KEEP_ALIVE,
+    params::KEEP_ALIVE,
     rendezvous::{Registration, Rendezvous},
     signal::{Body, Signal},
 };

@@ -1,7 +1,7 @@
 //! Carries out the operator's forced recovery. A [`Force`] is a decision about the members that answer now, so it is
 //! withdrawn when the call ends: left armed, it could later let an empty disk stand in for one of theirs.
 
-use std::{pin::pin, time::Duration};
+use std::pin::pin;
 
 use futures::{FutureExt, future::select};
 use tokio::time::{Instant, timeout_at};
@@ -9,12 +9,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     ForceError, StateMachine,
     node::RaftNode,
+    params::FORCE_TIMEOUT,
     recovery::{self, Force, MemberSet},
     wire::Request,
 };
-
-/// Long enough for several rounds of reports that wait for a dead member, and shorter than a client waits.
-const FORCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Withdraws the force when it is dropped, as it also is when the caller hangs up.
 struct Armed<'a, M: StateMachine>(&'a RaftNode<M>);

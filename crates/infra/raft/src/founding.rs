@@ -2,20 +2,16 @@
 //!
 //! It only tells the operator of a mistake. A folder that is formatted all the same counts as a lost disk.
 
-use std::time::Duration;
-
 use assay_commitment::SecretKey;
 use futures::future::join_all;
 
 use crate::{
     RaftMember,
     https::Https,
+    params::FOUNDING_TIMEOUT,
     transport::Transport,
     wire::{Reply, Request},
 };
-
-/// The hosts of a new cluster may not be up yet, and drop every packet.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether any of the other `members` answers, and has applied more than the entry that formatting wrote.
 pub async fn has_begun(members: Vec<RaftMember>, key: &SecretKey) -> bool {
@@ -23,7 +19,7 @@ pub async fn has_begun(members: Vec<RaftMember>, key: &SecretKey) -> bool {
     let Some(own) = own.first() else { return false };
     let https = Https::new(key, own.member_id, others.clone(), Default::default());
     let replies =
-        join_all(others.iter().map(|other| https.call(other.member_id, Request::Report, ANSWER_TIMEOUT)));
+        join_all(others.iter().map(|other| https.call(other.member_id, Request::Report, FOUNDING_TIMEOUT)));
     replies.await.into_iter().any(|reply| match reply {
         Ok(Reply::Report(report)) => report.applied.is_some_and(|applied| applied.index > 0),
         _ => false,

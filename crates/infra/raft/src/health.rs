@@ -191,7 +191,9 @@ impl fmt::Display for MemberHealth {
                 "waiting: a new grid begins once every host is installed, and members {absent:?} (counted from 0) do \
                  not answer. Install or start them"
             ),
-            Self::DiskHung => write!(f, "its disk does not answer, so it cannot help to make a majority"),
+            Self::DiskHung => {
+                write!(f, "its disk does not answer or is full, so it cannot help to make a majority")
+            }
             Self::Retired => write!(f, "retired: it no longer votes or answers"),
             Self::Stopped(why) => write!(f, "stopped: {why}"),
         }

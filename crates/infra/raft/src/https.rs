@@ -22,6 +22,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     RaftMember, StateMachine,
     node::RaftNode,
+    params::OLD_MEMBER_WARNING_INTERVAL,
     recovery::MemberId,
     transport::{CallFailure, Transport},
     wire::{FRAME_BYTES_MAX, Reply, Request},
@@ -30,7 +31,6 @@ use crate::{
 const PATH: &str = "/raft/4";
 /// Where release 0.3.0 calls. It cannot follow this release, and neither may misread the other.
 const EARLIER_PATHS: [&str; 2] = ["/raft", "/raft/3"];
-const OLD_MEMBER_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The [`Transport`] of a real cluster.

@@ -36,6 +36,7 @@ mod link;
 mod maintenance;
 mod member_set;
 mod node;
+mod params;
 mod probes;
 mod quorum;
 pub mod recovery;

@@ -14,6 +14,7 @@ use openraft::{
 use tokio::{io::AsyncReadExt, sync::watch};
 
 use crate::{
+    params::CALL_TIMEOUT,
     probes::Probes,
     recovery::{History, MemberId, RecoveryState},
     transport::Transport,
@@ -21,8 +22,6 @@ use crate::{
     wire::{MESSAGE_BYTES, Reply, Request, SnapshotChunk},
 };
 
-/// For a message that carries nothing. Missing it also makes the transport dial afresh.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The slowest link, disk or decoder that we wait for.
 const BYTES_PER_SECOND_MIN: f64 = 500_000.0;
 

@@ -7,18 +7,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Leader, StateMachine,
-    node::{LEADER_SILENCE_MAX, RaftNode},
+    node::RaftNode,
+    params::{COMPACTION_TICK, IDLE_SNAPSHOT_AFTER, LEADER_SILENCE_MAX, POLL_INTERVAL},
 };
 
-/// Raft raises no event when its peers fall silent, so that is checked this often.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Also how long entries outlive their snapshot, which spares a follower just behind from being sent it.
-const COMPACTION_TICK: Duration = Duration::from_secs(1);
 /// A snapshot is taken once the log outgrows both this and the last snapshot, so writes at most double.
 pub const LOG_BYTES_MIN: u64 = 16 << 20;
-/// An idle member takes one too, as the machine may have shrunk. It waits this long, and a second more for
-/// each `IDLE_BYTES` of the last snapshot, so that a trickle of commands does not rewrite a gigabyte each time.
-const IDLE_MIN: Duration = Duration::from_secs(5);
+/// An idle member waits a second longer for each of these in the last snapshot, so that a trickle of commands does not
+/// rewrite a gigabyte each time.
 const IDLE_BYTES: u64 = 4 << 20;
 
 impl<M: StateMachine> RaftNode<M> {
@@ -99,7 +95,8 @@ impl<M: StateMachine> RaftNode<M> {
                 self.log.save_applied();
             }
             let snapshot_bytes = self.snapshots.bytes();
-            let idle = seen_at.elapsed() >= IDLE_MIN + Duration::from_secs(snapshot_bytes / IDLE_BYTES);
+            let idle =
+                seen_at.elapsed() >= IDLE_SNAPSHOT_AFTER + Duration::from_secs(snapshot_bytes / IDLE_BYTES);
             let grown = purged >= snapshot && self.log.bytes() >= log_bytes_min.max(snapshot_bytes);
             if applied > snapshot && (idle || grown) {
                 let _ = self.raft.trigger().snapshot().await;

@@ -80,3 +80,20 @@ impl fmt::Debug for MemberSet {
         f.debug_set().entries(self.iter()).finish()
     }
 }
+
+/// The members, as one member's configuration has them.
+#[derive(Clone, Copy, Debug)]
+pub struct MembershipPlan {
+    /// Counts the operator's changes, so that the newer of two configurations is known.
+    pub revision: u64,
+    /// Every member that it talks to, itself included.
+    pub listed: MemberSet,
+    /// Those of them that are to give up their votes.
+    pub leaving: MemberSet,
+}
+
+impl MembershipPlan {
+    pub fn staying(self) -> MemberSet {
+        self.listed - self.leaving
+    }
+}

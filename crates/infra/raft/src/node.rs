@@ -18,21 +18,15 @@ use crate::{
     incarnation::Incarnations,
     incoming::Incoming,
     link::RaftLinks,
+    member_set::MembershipPlan,
+    params::{ADMISSION_EXPECTED, ELECTION_TIMEOUT_MIN, HEARTBEAT},
     probes::Probes,
     recovery::{self, MemberId, MemberReport, MemberSet, RecoveryState, Voters},
     storage::{Applier, Log, Snapshots, Storage},
     transport::{CallFailure, Transport},
     types::{LogId, Types, Vote},
-    voters::MembershipPlan,
     wire::{Reply, Request},
 };
-
-/// A follower gives up a leader that it has not heard for this long, and a leader resigns if it has heard no majority.
-/// It is longer than an election takes.
-pub const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
-
-/// A member that has just started is normally let in by now, even if an election has to come first.
-const ADMISSION_EXPECTED: Duration = Duration::from_secs(5);
 
 /// An id that no member has.
 pub const NOBODY: u64 = u64::MAX;
@@ -63,11 +57,11 @@ fn raft_config() -> openraft::Config {
     openraft::Config {
         // A follower campaigns after the leader's lease, which is the maximum, plus a timeout: 1.2 to 1.6 s. So a
         // busy machine must miss twelve heartbeats in a row, and a majority must agree that it has.
-        heartbeat_interval: 100,
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
         // Entries that are acknowledged do the work of a heartbeat.
         heartbeat_min_interval: Some(80),
-        election_timeout_min: 400,
-        election_timeout_max: 800,
+        election_timeout_min: ELECTION_TIMEOUT_MIN.as_millis() as u64,
+        election_timeout_max: 2 * ELECTION_TIMEOUT_MIN.as_millis() as u64,
         enable_pre_vote: Some(true),
         backoff: Some("50ms".into()),
         // The recovery protocol decides when to campaign, and makes a log that has shrunk safe.

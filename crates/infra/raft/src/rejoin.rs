@@ -3,8 +3,6 @@
 //!
 //! No safety property rests on this module. Its timing only decides how soon a member becomes active.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use tokio::time::{Instant, sleep};
@@ -13,8 +11,8 @@ use crate::{
     StateMachine,
     health::FORKED,
     history::{COLD_SKIP_MIN, in_next_epoch},
-    link::CALL_TIMEOUT,
-    node::{LEADER_SILENCE_MAX, NOBODY, RaftNode},
+    node::{NOBODY, RaftNode},
+    params::{ADMIT_TIMEOUT, CALL_TIMEOUT, LEADER_SILENCE_MAX, POLL_INTERVAL},
     recovery::{
         self, History, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryState,
         RecoveryToken, Voters,
@@ -23,9 +21,6 @@ use crate::{
     types::{Entry, LogId, Vote},
     wire::{Reply, Request},
 };
-
-const RETRY: Duration = Duration::from_millis(100);
-const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A candidate skips a random number of terms, up to this many. If more disks were rolled back than recovery survives,
 /// an absent member may have seen the next term already, with other entries. A random term is almost surely a new one,
@@ -55,7 +50,7 @@ impl<M: StateMachine> RaftNode<M> {
             let Some(token) = token else { return };
             match self.call(from, Request::Admit, ADMIT_TIMEOUT + self.commit_allowance()).await {
                 Ok(Reply::Admitted(barrier, theirs)) => self.take_admission(token, barrier, &theirs).await,
-                _ => sleep(RETRY).await,
+                _ => sleep(POLL_INTERVAL).await,
             }
         }
     }
@@ -108,7 +103,7 @@ impl<M: StateMachine> RaftNode<M> {
             } else {
                 self.reports.lock().unwrap().clear();
             }
-            sleep(RETRY).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -19,13 +19,14 @@ use crate::{
     Unavailable,
     https::Https,
     maintenance::LOG_BYTES_MIN,
+    member_set::MembershipPlan,
     node::RaftNode,
+    params::REQUEST_TIMEOUT,
     recovery::{MemberId, MemberSet, RecoveryState, epoch},
-    requests::{QUEUED_MAX, QueuedProposal, QueuedRead, REQUEST_TIMEOUT},
+    requests::{QUEUED_MAX, QueuedProposal, QueuedRead},
     storage::Storage,
     transport::Transport,
     types::{EncodedBatch, encode},
-    voters::MembershipPlan,
     wire::ENTRY_BYTES_MAX,
 };
 
@@ -100,11 +101,14 @@ impl<M: StateMachine> Replica<M> {
         let own = members.iter().find(|member| member.peer.id == key.id());
         let member_id = own.ok_or(StartError::NotAMember(key.id()))?.member_id;
         let storage = Storage::open(&dir, members.len()).await?;
+        let ballast = storage.ballast.clone();
         let recovery = RecoveryState::boot(rand::random(), storage.trust);
         let https = Arc::new(Https::new(key, member_id, members, storage.incarnation.clone()));
         let node =
             RaftNode::start(member_id, plan, storage, recovery, https.clone() as Arc<dyn Transport>).await;
-        let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
+        let node = node.map_err(|source| StartError::Storage { dir: dir.clone(), source })?;
+        let replica = Self::run(node, LOG_BYTES_MIN);
+        replica.spawn(ballast.keep(dir));
         let routes = https.routes(replica.node.clone(), replica.tasks.clone(), replica.stop.clone());
         Ok((replica, routes))
     }

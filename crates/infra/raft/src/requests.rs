@@ -3,7 +3,7 @@
 //! No request is held back to fill a batch: a batch is whatever queued up while the earlier ones were in flight. A
 //! proposal is sent again only when it surely never reached a log, so none is applied twice.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tokio::{
     sync::{mpsc, oneshot},
@@ -14,21 +14,17 @@ use tokio::{
 use crate::{
     Leader, ProposeError, StateMachine,
     node::RaftNode,
+    params::{DEPOSED_LEADER_GRACE, REQUEST_RETRY, REQUEST_TIMEOUT},
     recovery::LogPosition,
     transport::CallFailure,
     types::EncodedBatch,
     wire::{MESSAGE_BYTES, Reply, Request},
 };
 
-/// How long a call may take. It outlasts two failed elections, and a client still hears within ten seconds.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Callers beyond this wait to queue, within their timeout. It is one for each of 25,000 workers, and more.
 pub const QUEUED_MAX: usize = 32_768;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const IN_FLIGHT_MAX: usize = 8;
-const RETRY: Duration = Duration::from_millis(25);
-/// A deposed leader that is alive may still answer for what it had taken on.
-const DEPOSED_LEADER_GRACE: Duration = Duration::from_millis(250);
 
 /// One caller's commands, waiting to be sent to the leader.
 pub struct QueuedProposal {
@@ -88,7 +84,7 @@ impl<M: StateMachine> RaftNode<M> {
             {
                 Ok(Reply::Outcomes(outcomes)) if outcomes.0.len() == count => return share(outcomes, batch),
                 Ok(Reply::Refused) | Err(CallFailure::NotSent) => {
-                    sleep_until(first.min(Instant::now() + RETRY)).await
+                    sleep_until(first.min(Instant::now() + REQUEST_RETRY)).await
                 }
                 _ => break,
             }
@@ -101,13 +97,13 @@ impl<M: StateMachine> RaftNode<M> {
     /// Every read in the batch began before the leader is asked, so one answer serves them all.
     async fn locate(self: Arc<Self>, batch: Vec<QueuedRead>) {
         while batch.iter().any(|read| !read.is_closed()) {
-            let Some(leader) = self.await_leader(Instant::now() + RETRY).await else { continue };
+            let Some(leader) = self.await_leader(Instant::now() + REQUEST_RETRY).await else { continue };
             if let Ok(Reply::Position(at)) =
                 self.ask(leader, Request::ReadIndex, Instant::now() + REQUEST_TIMEOUT / 2).await
             {
                 return batch.into_iter().for_each(|read| _ = read.send(at));
             }
-            tokio::time::sleep(RETRY).await;
+            tokio::time::sleep(REQUEST_RETRY).await;
         }
     }
 

@@ -16,47 +16,26 @@
 //!   from an odd number of five or more. A quorum is then as large as before, and the cluster survives as many further
 //!   failures. The member gets its vote back as a new one does.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use openraft::{EntryPayload, Instant as _, Precondition, ServerState};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     StateMachine,
-    node::{LEADER_SILENCE_MAX, RaftNode},
+    node::RaftNode,
+    params::{DEMOTE_AFTER, LEADER_SILENCE_MAX, POLL_INTERVAL},
     recovery::{MemberId, MemberSet, Voters, majority},
     types::Membership,
     wire::Request,
 };
-
-/// Longer than a restart or a brief cut. Demoting has a price: until the others have taken the member back, it cannot
-/// help to make a majority. Safety does not depend on this time.
-pub const DEMOTE_AFTER: Duration = Duration::from_secs(10);
-const CHECK_EVERY: Duration = Duration::from_millis(100);
-
-/// The members, as one member's configuration has them.
-#[derive(Clone, Copy, Debug)]
-pub struct MembershipPlan {
-    /// Counts the operator's changes, so that the newer of two configurations is known.
-    pub revision: u64,
-    /// Every member that it talks to, itself included.
-    pub listed: MemberSet,
-    /// Those of them that are to give up their votes.
-    pub leaving: MemberSet,
-}
-
-impl MembershipPlan {
-    fn staying(self) -> MemberSet {
-        self.listed - self.leaving
-    }
-}
 
 impl<M: StateMachine> RaftNode<M> {
     /// While this member leads, takes the membership toward the plan, one entry at a time.
     pub async fn manage_voters(&self) {
         let mut leading_since = Instant::now();
         loop {
-            sleep(CHECK_EVERY).await;
+            sleep(POLL_INTERVAL).await;
             let (state, current) = self.metrics(|metrics| (metrics.state, metrics.membership_config.clone()));
             if state != ServerState::Leader || !self.recovery.borrow().is_active() {
                 leading_since = Instant::now();

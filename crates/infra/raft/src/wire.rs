@@ -1,5 +1,7 @@
 //! What members say to each other: one request, one reply.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
@@ -8,8 +10,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    probes::ProbeAnswer,
-    recovery::{History, LogPosition, MemberReport, RecoveryToken},
+    recovery::{History, LogPosition, MemberReport, MemberSet, RecoveryToken},
     types::{EncodedBatch, LogId, Types, Vote},
 };
 
@@ -103,6 +104,16 @@ impl From<Appended> for AppendResult<Types> {
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }
     }
+}
+
+/// What a member answers to a probe. It does not ask Raft, which may be waiting for the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeAnswer {
+    pub is_active: bool,
+    pub sync_time: Duration,
+    /// The members that have not answered its own last probe.
+    pub unreached: MemberSet,
+    pub padding: Bytes,
 }
 
 #[cfg(test)]

@@ -7,16 +7,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Mutex,
-    time::Duration,
 };
 
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use crate::{Key, Store, volume::Objects};
+use crate::{Key, Store, object::Objects, params::FIND_TIMEOUT};
 
-/// What a notary that takes longer to answer is sending counts as missing.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const KEYS_MAX: usize = 4096;
 /// A key has fewer than 64 bytes.
 pub(crate) const ANSWER_BYTES_MAX: usize = 64 * KEYS_MAX;
@@ -57,7 +54,7 @@ impl Store {
             return BTreeSet::new();
         }
         let answering = self.peers.iter().filter(|peer| !peer.is_silent());
-        let answers = join_all(answering.map(|peer| timeout(ANSWER_WITHIN, peer.on_their_way_here()))).await;
+        let answers = join_all(answering.map(|peer| timeout(FIND_TIMEOUT, peer.on_their_way_here()))).await;
         let mut arriving: BTreeSet<_> = answers.into_iter().flatten().flatten().flatten().collect();
         arriving.retain(|&key| !self.volume.is_corrupt(key) && missing.remove(&key).is_some());
         self.volume.awaited.lock().unwrap().extend(&arriving);

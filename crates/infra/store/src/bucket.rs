@@ -1,6 +1,6 @@
 //! S3 buckets: as the store of a large grid, and as a place to import input from.
 
-use std::{env, fmt, sync::Arc, time::Duration};
+use std::{env, fmt, sync::Arc};
 
 use assay_web_client::Traffic;
 use futures::StreamExt;
@@ -10,11 +10,12 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, whole_listings::WholeListings};
+use crate::{
+    Error,
+    params::{BUCKET_SILENCE_MAX, CONNECT_TIMEOUT},
+    whole_listings::WholeListings,
+};
 
-/// How long a silent server is waited for. There is no limit on a whole request, as a file may be terabytes.
-pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Few enough that a wrong address is reported within seconds.
 const RETRIES_MAX: usize = 4;
 
@@ -92,7 +93,7 @@ impl Bucket {
             .with_allow_http(is_plain)
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_timeout_disabled()
-            .with_read_timeout(SILENCE_MAX);
+            .with_read_timeout(BUCKET_SILENCE_MAX);
         let mut builder = self
             .left_to_environment()
             .with_bucket_name(&self.name)

@@ -4,21 +4,19 @@
 //! away. So a notary withdraws only if another, which the bucket has answered promptly all the while, says so promptly. A full line
 //! between us and the bucket usually also lies between us and that notary, or between that notary and the bucket.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use assay_https::Postcard;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::{Store, bucket::SILENCE_MAX};
+use crate::{
+    Store,
+    params::{BUCKET_PROBE_ROUND, BUCKET_SILENCE_MAX},
+};
 
 /// Where a notary asks another whether the bucket answers it promptly.
 pub(crate) const REACHES_BUCKET: &str = "/store/reaches-bucket";
-/// Each round sends a probe, and an answer is prompt if it comes within the round.
-const ROUND: Duration = Duration::from_secs(1);
 /// So many rounds with no answer make a cut. Rounds are counted, and not seconds, so that a pause of this process makes none.
 const ROUNDS: u32 = 8;
 
@@ -36,10 +34,11 @@ impl Store {
     pub(crate) async fn keep_probing_bucket(&self) {
         let (mut probes, mut silent_rounds, mut prompt_rounds) = (FuturesUnordered::new(), 0u32, 0u32);
         while !self.takers.others.is_empty() {
-            let (end, mut is_answered, mut is_prompt) = (Instant::now() + ROUND, false, false);
+            let (end, mut is_answered, mut is_prompt) = (Instant::now() + BUCKET_PROBE_ROUND, false, false);
             // Earlier probes go on, since on a full line their answers are only late.
-            probes
-                .push(async move { (end, timeout(SILENCE_MAX, self.volume.is_stamped()).await == Ok(true)) });
+            probes.push(async move {
+                (end, timeout(BUCKET_SILENCE_MAX, self.volume.is_stamped()).await == Ok(true))
+            });
             while let Ok(Some((its_end, has_succeeded))) = timeout_at(end, probes.next()).await {
                 is_answered |= has_succeeded;
                 is_prompt |= has_succeeded && its_end == end;
@@ -56,7 +55,10 @@ impl Store {
 
     async fn another_reaches_bucket(&self) -> bool {
         let asks = self.takers.others.iter().map(|(notary, client)| async {
-            matches!(timeout(ROUND, client.call(&notary.peer, REACHES_BUCKET, &(), 1)).await, Ok(Ok(true)))
+            matches!(
+                timeout(BUCKET_PROBE_ROUND, client.call(&notary.peer, REACHES_BUCKET, &(), 1)).await,
+                Ok(Ok(true))
+            )
         });
         join_all(asks).await.contains(&true)
     }

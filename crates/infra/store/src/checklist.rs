@@ -12,7 +12,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use assay_commitment::Hash;
@@ -23,13 +23,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{folders::folder_digest, scrub::ScrubPlace};
+use crate::{Key, folder_digest::folder_digest, params::CHECKLIST_SAVE_EVERY};
 
 /// Whatever the list says, as much work as reading this many bytes is done afresh. So a small store is always looked at whole.
 const AFRESH_BYTES: u64 = 1 << 30;
 /// A file is as much work as this many bytes.
 pub(crate) const FILE_AS_BYTES: u64 = 64 << 10;
-const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// A long list is saved less often: that takes at most one part in this many of the time.
 const SAVING_ONE_IN: u32 = 200;
 /// A file that begins with another checksum is ignored, so this must change with the file's form.
@@ -187,7 +186,7 @@ impl Checklist {
         let Some(file) = &self.file else { return };
         let mut took = Duration::ZERO;
         loop {
-            sleep(SAVE_EVERY.max(took * SAVING_ONE_IN)).await;
+            sleep(CHECKLIST_SAVE_EVERY.max(took * SAVING_ONE_IN)).await;
             let (began, list, file) = (Instant::now(), self.clone(), file.to_path_buf());
             if let Ok(Err(error)) = spawn_blocking(move || list.save(file)).await {
                 tracing::debug!(%error, "the checklist is not saved");
@@ -258,6 +257,14 @@ impl Check {
             contents.is_unsaved = true;
         }
     }
+}
+
+/// How far the weekly pass has come.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ScrubPlace {
+    pub began: SystemTime,
+    /// All before this has been read. `None` once the pass has ended.
+    pub next: Option<Key>,
 }
 
 #[cfg(test)]

@@ -9,9 +9,7 @@ use assay_protocol::{Fate, Finalization};
 use futures::{TryStreamExt, future::join_all};
 use object_store::{ObjectStoreExt, path::Path};
 
-use crate::{Error, Kind, LedgerQueries, Store, volume::Volume};
-
-pub(crate) const FOLDER: &str = "finalized";
+use crate::{Error, Kind, LedgerQueries, Store, folders::FINALIZED_FOLDER, volume::Volume};
 
 impl Store {
     /// Whether our files of a job that has no result in the ledger may be those of one that it has forgotten.
@@ -97,7 +95,7 @@ impl Volume {
 }
 
 fn folder(job: JobId) -> Path {
-    Path::from(format!("{job}/{FOLDER}"))
+    Path::from(format!("{job}/{FINALIZED_FOLDER}"))
 }
 
 fn path(record: &Finalization) -> Path {

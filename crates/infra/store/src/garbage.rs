@@ -7,7 +7,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::Ordering::Relaxed,
-    time::Duration,
 };
 
 use assay_commitment::PieceRef;
@@ -19,12 +18,10 @@ use tokio::sync::OnceCell;
 use crate::{
     Error, Key, Kind, Store,
     checklist::{Chore, Size},
-    volume::Objects,
+    object::Objects,
+    params::COLLECT_EVERY,
 };
 
-/// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
-/// end.
-const COLLECT_EVERY: Duration = Duration::from_secs(15);
 /// The ledger's answer about a running job names all its parts, in megabytes. So in a larger grid each notary asks less often.
 const ASKERS_A_ROUND: usize = 16;
 

@@ -3,13 +3,12 @@
 //! Such a write may go on in a disk's thread or at the bucket, and land after its job's garbage has been collected. Nobody hears
 //! of that, so collection keeps looking at the job for a while.
 
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex};
 
 use assay_dataflow::JobId;
 use tokio::time::Instant;
 
-/// What lands later than this is freed at the notary's next start.
-const LANDS_WITHIN: Duration = Duration::from_secs(600);
+use crate::params::LANDS_WITHIN;
 
 #[derive(Default)]
 pub(crate) struct GivenUp(Mutex<BTreeMap<JobId, Instant>>);

@@ -4,13 +4,9 @@
 //! rivals it holds only objects for which its own is very low. Anybody can test that with one hash, and without knowing the grid.
 //! So a survey asks for those alone, and costs in proportion to the notary's share, however large the grid.
 
-use std::collections::BTreeMap;
-
 use assay_commitment::{Hash, NodeId};
 use assay_protocol::placement::score;
 use serde::{Deserialize, Serialize};
-
-use crate::{Store, health::ShareState, sites::OWN_SITE};
 
 /// How many rivals are expected to have a score within the horizon. Fewer than three do for one object in 10^14.
 const RIVALS_WITHIN: u64 = 40;
@@ -23,7 +19,7 @@ pub(crate) struct Horizon {
 }
 
 impl Horizon {
-    fn among(notary: NodeId, rivals: usize) -> Self {
+    pub fn among(notary: NodeId, rivals: usize) -> Self {
         let score_max = (RIVALS_WITHIN << u32::BITS) / rivals.max(1) as u64;
         Self { notary, score_max: score_max.try_into().unwrap_or(u32::MAX) }
     }
@@ -39,22 +35,6 @@ impl Horizon {
     }
 }
 
-impl Store {
-    /// It has all that this notary owns, and all for which it stands in while others are silent or full.
-    pub(crate) fn horizon(&self) -> Horizon {
-        let mut sites = BTreeMap::<usize, usize>::new();
-        for peer in &self.peers {
-            let can_take = !peer.is_silent()
-                && peer.presence.share() != ShareState::Full
-                && !self.draining.contains(&peer.id());
-            *sites.entry(peer.site).or_default() += usize::from(can_take);
-        }
-        // Within a site, copies go by score. One that is alone at its site may be the best outside any one other.
-        let outside_largest = sites.values().sum::<usize>() - sites.values().max().unwrap_or(&0);
-        Horizon::among(self.me, sites.get(&OWN_SITE).copied().unwrap_or(outside_largest))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use assay_commitment::SecretKey;
@@ -63,6 +43,7 @@ mod tests {
 
     use super::*;
     use crate::Kind;
+    use crate::Store;
 
     #[test]
     fn a_horizon_has_all_that_its_notary_owns_and_little_else_however_the_sites_lie() {

@@ -28,7 +28,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
     Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, bucket_probe::REACHES_BUCKET,
-    presence::SUSPECT_AFTER, routes::OLD_SETTINGS, volume::Volume,
+    params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
 };
 
 const COPIES_AT_ONCE: usize = 16;

@@ -30,19 +30,16 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use crate::bucket::{CONNECT_TIMEOUT, SILENCE_MAX};
+use crate::params::{BUCKET_SILENCE_MAX, CONNECT_TIMEOUT, LONG_WRITES_LOOK_EVERY, WRITE_ALLOWANCE_MAX};
 
 /// The HTTP client holds up to 16 of a body's frames.
 const FRAME_BYTES: usize = 16 << 10;
 /// A write is given this many times as long as the slowest recent one. That may have been cut, so the wait grows until it is enough.
 const SLOWEST_FACTOR: u32 = 3;
-/// 256 writes of 300 kB take this long at 1 Mbit/s.
-const ALLOWANCE_MAX: Duration = Duration::from_secs(600);
 /// About what the buffers hide of one write.
 const BUFFERED_BYTES_MAX: u64 = 512 << 10;
 /// The slowest line on which a write that was cut is put down to the others.
 const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
-const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct LongWrites {
@@ -89,13 +86,13 @@ struct Progress {
 impl Progress {
     fn begin() -> Self {
         let began = Instant::now();
-        Self { began, due: watch::Sender::new(began + SILENCE_MAX) }
+        Self { began, due: watch::Sender::new(began + BUCKET_SILENCE_MAX) }
     }
 
     /// What has been handed over still lies in buffers, and leaves no faster than the rest did. So the time that the write
     /// has taken so far is added to the silence that it is allowed.
     fn note(&self) {
-        self.due.send_replace(Instant::now() + SILENCE_MAX + self.began.elapsed());
+        self.due.send_replace(Instant::now() + BUCKET_SILENCE_MAX + self.began.elapsed());
     }
 
     fn due(&self) -> Instant {
@@ -137,7 +134,7 @@ impl LongWrites {
             |cause: reqwest::Error| object_store::Error::Generic { store: "S3", source: cause.into() };
         let client = builder().build().map_err(unusable)?;
         let for_other_requests =
-            HttpClient::new(builder().read_timeout(SILENCE_MAX).build().map_err(unusable)?);
+            HttpClient::new(builder().read_timeout(BUCKET_SILENCE_MAX).build().map_err(unusable)?);
         Ok(HttpClient::new(Self {
             client,
             for_other_requests,
@@ -166,7 +163,7 @@ impl LongWrites {
     /// Sends spares while the `first` request seems lost, until one succeeds. A refusal may be only for the signature's age.
     async fn send_spares(&self, request: &HttpRequest, first: &Progress) -> HttpResponse {
         loop {
-            sleep_until(first.due().max(Instant::now() + LOOK_EVERY)).await;
+            sleep_until(first.due().max(Instant::now() + LONG_WRITES_LOOK_EVERY)).await;
             if !self.wants_spare(first) {
                 continue;
             }
@@ -176,7 +173,7 @@ impl LongWrites {
                 continue;
             }
             // The buffers go on sending a spare that is dropped.
-            *turn = Instant::now() + SILENCE_MAX;
+            *turn = Instant::now() + BUCKET_SILENCE_MAX;
             let spare = Progress::begin();
             let outcome = tokio::select! {
                 outcome = self.send(request.clone(), spare.clone()) => outcome,
@@ -196,18 +193,19 @@ impl LongWrites {
 
     /// None is needed for a write that is about to be cut, or while answers come that took about as long as it has waited.
     fn wants_spare(&self, first: &Progress) -> bool {
-        let grace = if self.allowance.get() < SILENCE_MAX { SILENCE_MAX } else { Duration::ZERO };
+        let grace =
+            if self.allowance.get() < BUCKET_SILENCE_MAX { BUCKET_SILENCE_MAX } else { Duration::ZERO };
         Instant::now() >= first.due() + grace && first.began.elapsed() > 2 * self.slowest_answer.get()
     }
 
     /// A write with no answer may simply be lost. It shows a slow line only as far as what is under way could fill one.
     fn note_ended(&self, took: Duration, is_answered: bool) {
         let explained = Duration::from_secs(self.buffered_bytes.load(Relaxed) / BYTES_PER_SECOND_MIN);
-        let most = if is_answered { ALLOWANCE_MAX } else { explained.min(ALLOWANCE_MAX) };
+        let most = if is_answered { WRITE_ALLOWANCE_MAX } else { explained.min(WRITE_ALLOWANCE_MAX) };
         let allowance = (took * SLOWEST_FACTOR).min(most);
-        self.allowance.note(allowance, SILENCE_MAX + allowance);
+        self.allowance.note(allowance, BUCKET_SILENCE_MAX + allowance);
         if is_answered {
-            self.slowest_answer.note(took, SILENCE_MAX);
+            self.slowest_answer.note(took, BUCKET_SILENCE_MAX);
         }
     }
 }

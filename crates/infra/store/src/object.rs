@@ -1,7 +1,10 @@
 //! Objects as streams of chunks, and the hash check that each passes when it is read from a disk or from the
 //! network.
 
-use std::io::{self, Read};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+};
 
 use assay_commitment::{Hash, Piece};
 use bytes::Bytes;
@@ -136,6 +139,9 @@ impl Verifier {
         self.expected == Hash::from(self.hasher.finalize()).0
     }
 }
+
+/// Objects and their sizes.
+pub(crate) type Objects = BTreeMap<Key, u64>;
 
 #[cfg(test)]
 mod tests {

@@ -8,7 +8,6 @@ use std::{
     io,
     path::Path,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use assay_commitment::{Hash, PieceRef};
@@ -21,10 +20,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Error, Key, Kind, checklist::Checklist, health::RepairTrigger, pack::Pack};
+use crate::{
+    Error, Key, Kind, checklist::Checklist, health::RepairTrigger, pack::Pack, params::PACK_IDLE_TIMEOUT,
+};
 
-/// How long an unused pack stays open. One of 400,000 objects takes about 35 MB of memory.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// At most 16 MiB between two syncs.
 const BATCH_OPS_MAX: usize = 1024;
 
@@ -144,7 +143,7 @@ impl Packs {
         let mut pack = None;
         loop {
             let mut batch = Vec::new();
-            if timeout(IDLE_TIMEOUT, ops.recv_many(&mut batch, BATCH_OPS_MAX)).await.is_ok() {
+            if timeout(PACK_IDLE_TIMEOUT, ops.recv_many(&mut batch, BATCH_OPS_MAX)).await.is_ok() {
                 let this = self.clone();
                 let work = move || {
                     let pack = run(this.open(job, kind, pack), batch)?;

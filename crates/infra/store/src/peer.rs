@@ -35,16 +35,13 @@ use crate::{
     arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
-    presence::{PING_EVERY, Presence, SUSPECT_AFTER},
-    routes::{
-        FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision,
-    },
+    params::{PING_EVERY, REDIAL_AFTER, SUSPECT_AFTER},
+    presence::Presence,
+    wire::{FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
 const REQUESTS_AT_ONCE: usize = 64;
-/// A read that has had no answer for this long is also sent over a new connection.
-const REDIAL_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
 /// What the sockets at both ends of a connection may hold.
 const BUFFERED_BYTES_MAX: u64 = 10 << 20;
 /// About the most uploads and copies that take turns on a notary's link.
@@ -292,3 +289,6 @@ fn object_request(method: Method, key: Key, body: Body) -> Request<Body> {
     let request = Request::builder().method(method).uri(format!("{OBJECTS}/{key}"));
     request.body(body).expect("a key is a valid path")
 }
+
+/// The number of this notary's own site. The numbers of the others mean nothing to any other notary.
+pub(crate) const OWN_SITE: usize = 0;

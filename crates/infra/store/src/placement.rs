@@ -11,7 +11,11 @@ use assay_protocol::{
     placement::{INPUT_COPIES_MIN, score, spread_over_sites},
 };
 
-use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, sites::OWN_SITE, volume::Volume};
+use crate::{
+    Error, Key, Kind, Object, Store,
+    peer::{OWN_SITE, PeerStore},
+    volume::Volume,
+};
 
 /// How many notaries keep an object that is not input.
 const COPIES: usize = 3;

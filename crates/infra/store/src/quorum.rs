@@ -9,10 +9,8 @@ use assay_liveness::RetryBudget;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, placement::Location};
+use crate::{Error, params::HEDGE_AFTER, placement::Location};
 
-/// When no notary has answered for this long, one more is asked beside those that are slow.
-const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A write's hedge delay grows by a second for each of these. Large writes are slow when links or disks are full,
 /// and one more copy would only fill them further.
 const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;

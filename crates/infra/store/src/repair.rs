@@ -3,7 +3,7 @@
 //! Each notary pulls what it should hold and lacks. So one mechanism covers an empty disk, an old disk, a corrupt
 //! file and a missed write. It copies only what the ledger says is still needed, or a backup may need.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::atomic::Ordering::Relaxed;
 
 use assay_dataflow::JobId;
 use assay_liveness::backoff;
@@ -11,40 +11,37 @@ use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error, Key, Kind, LedgerQueries, Needed, ShareHealth, Store, store::ReadScope, survey::Survey,
-    volume::Objects,
+    Error, Key, Kind, LedgerQueries, Needed, ShareHealth, Store,
+    object::Objects,
+    params::{READ_MISS_GRACE, REPAIR_INTERVAL_MAX, REPAIR_INTERVAL_MIN, SURVEY_REST_MAX, SURVEY_REST_MIN},
+    store::ReadScope,
+    survey::Survey,
 };
 
-/// After a report of damage, rounds follow at growing intervals. They find damage that nobody has reported, such as
-/// a write that was missed because its writer crashed.
-const INTERVAL_MIN: Duration = Duration::from_secs(8);
-const INTERVAL_MAX: Duration = Duration::from_secs(3600);
 const INTERVAL_GROWTH: u32 = 8;
-/// A survey lists whole folders, so constant reports must not keep one running all the time. After each, the loop
-/// pauses for as long as the survey took, within these bounds.
-const REST_MIN: Duration = Duration::from_millis(100);
-const REST_MAX: Duration = Duration::from_secs(5);
 /// Small shards wait mostly for their syncs, which those that are copied at once can share.
 const COPIES_AT_ONCE: usize = 64;
-/// A read may overtake the last copy of an object that has just been saved. This is the time that such a copy gets to arrive.
-const READ_MISS_GRACE: Duration = Duration::from_secs(1);
 /// One miss that is real starts a survey, which finds all others.
 const READ_MISSES_MAX: usize = 64;
 
 impl Store {
     pub(crate) async fn keep_repairing(&self, ledger: &dyn LedgerQueries) {
-        let (mut interval, mut failures, mut has_been_checked) = (INTERVAL_MIN, 0, false);
+        let (mut interval, mut failures, mut has_been_checked) = (REPAIR_INTERVAL_MIN, 0, false);
         loop {
             let began = Instant::now();
             let survey = self.survey_and_record(ledger).await;
             has_been_checked |= self.health().is_checked;
             // The others report what a restarted notary has missed during its first survey, so it needs a second, and its
             // operator is waiting for that.
-            let rest = if has_been_checked { began.elapsed().clamp(REST_MIN, REST_MAX) } else { REST_MIN };
+            let rest = if has_been_checked {
+                began.elapsed().clamp(SURVEY_REST_MIN, SURVEY_REST_MAX)
+            } else {
+                SURVEY_REST_MIN
+            };
             let pause = if let Err(error) = self.restore(survey, ledger).await {
                 tracing::info!(%error, "some copies are not restored yet");
                 // A failed round spent its time waiting for dead notaries and not on the disk, so it needs no long rest.
-                sleep(REST_MIN).await;
+                sleep(SURVEY_REST_MIN).await;
                 failures += 1;
                 backoff(failures)
             } else {
@@ -53,8 +50,8 @@ impl Store {
                 interval
             };
             interval = match timeout(pause, self.volume.repair_trigger.wanted()).await {
-                Ok(()) => INTERVAL_MIN,
-                Err(_) => INTERVAL_MAX.min(pause * INTERVAL_GROWTH),
+                Ok(()) => REPAIR_INTERVAL_MIN,
+                Err(_) => REPAIR_INTERVAL_MAX.min(pause * INTERVAL_GROWTH),
             };
         }
     }

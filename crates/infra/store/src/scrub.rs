@@ -4,17 +4,12 @@
 //! [vouched](Chore::Vouch) for as it lies now, and confirms nothing until then. Everything is read once a week besides, at a
 //! pace that jobs do not feel, and that pass goes on from its place after a restart.
 
-use std::{
-    fs, io,
-    path::Path,
-    time::{Duration, SystemTime},
-};
+use std::{fs, io, path::Path, time::SystemTime};
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_liveness::backoff;
 use assay_protocol::DISK_BLOCK_BYTES;
-use serde::{Deserialize, Serialize};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -22,27 +17,16 @@ use tokio::{
 
 use crate::{
     Error, Key, Kind, Store,
-    checklist::{Chore, FILE_AS_BYTES, Size},
-    folders::is_unfinished,
+    checklist::{Chore, FILE_AS_BYTES, ScrubPlace, Size},
     pack,
+    params::{SCRUB_EVERY, SCRUB_REST_MIN, VOUCH_EVERY},
+    unfinished::is_unfinished,
 };
 
-/// From the beginning of one pass to that of the next.
-const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A pass reads for one part in this many of the time. At 200 MB/s that is 12 TB in a week.
 const READING_ONE_IN: u32 = 10;
-const REST_MIN: Duration = Duration::from_millis(100);
-const VOUCH_EVERY: Duration = Duration::from_secs(10);
 /// A byte of the smallest packed objects is this many times the work of a large file's.
 const PACKED_WORK_FACTOR: u64 = 16;
-
-/// How far the weekly pass has come.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct ScrubPlace {
-    began: SystemTime,
-    /// All before this has been read. `None` once the pass has ended.
-    next: Option<Key>,
-}
 
 /// A pass that is under way.
 struct Pace {
@@ -156,7 +140,7 @@ impl Store {
     async fn rest_before(&self, next: Key, pace: &mut Option<&mut Pace>) {
         let Some(Pace { began, busy_since }) = pace else { return };
         let rest = busy_since.elapsed() * (READING_ONE_IN - 1);
-        if rest >= REST_MIN {
+        if rest >= SCRUB_REST_MIN {
             self.volume.checklist.set_scrub_place(ScrubPlace { began: *began, next: Some(next) });
             sleep(rest).await;
             *busy_since = Instant::now();

@@ -21,17 +21,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::Store;
-
-const PROBE_EVERY: Duration = Duration::from_millis(500);
-const CHECK_EVERY: Duration = Duration::from_millis(250);
-/// A disk that takes this long to sync one block is hung, provided that the other notaries' disks are quick.
-const HUNG_ALONE: Duration = Duration::from_secs(3);
-/// Another notary's disk counts as quick if it syncs within this time. It is well below [`HUNG_ALONE`] because we
-/// hear of the others' delays one probe and one ping late. If all disks stall together, none then counts as quick.
-const QUICK: Duration = Duration::from_secs(1);
-/// Beyond this it is hung, however the others fare.
-const HUNG: Duration = Duration::from_secs(15);
+use crate::{
+    Store,
+    params::{DISK_PROBE_EVERY, HUNG, HUNG_ALONE, QUICK_SYNC, SELF_CHECK_EVERY},
+};
 
 /// Why a notary has withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -103,7 +96,7 @@ impl DiskProbe {
             let last_failure = failure.map(|error| error.to_string());
             *self.0.lock().unwrap() =
                 Probes { running_since: None, last_took: began.elapsed(), last_failure };
-            sleep(PROBE_EVERY).await;
+            sleep(DISK_PROBE_EVERY).await;
         }
     }
 }
@@ -175,7 +168,7 @@ impl Store {
                 tracing::warn!("the store's folder has been removed or replaced");
                 self.volume.was_replaced();
             }
-            sleep(CHECK_EVERY).await;
+            sleep(SELF_CHECK_EVERY).await;
         }
     }
 
@@ -248,7 +241,7 @@ impl Store {
 
     async fn keep_checking(&self) {
         loop {
-            sleep(CHECK_EVERY).await;
+            sleep(SELF_CHECK_EVERY).await;
             let in_reach = 1 + self.peers.iter().filter(|peer| !peer.presence.is_suspect()).count();
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
             let split = self.split.lock().unwrap().clone();
@@ -275,8 +268,10 @@ impl Store {
             return Some(format!("fails: {failure}"));
         }
         // Withdrawing helps only if others can do better. When every disk is slow, all should carry on slowly.
-        let quick_peers =
-            self.peers.iter().filter(|peer| peer.presence.disk_delay().is_some_and(|delay| delay < QUICK));
+        let quick_peers = self
+            .peers
+            .iter()
+            .filter(|peer| peer.presence.disk_delay().is_some_and(|delay| delay < QUICK_SYNC));
         let is_withdrawn = matches!(self.withdrawal(), Some(Withdrawal::Disk(_)));
         let limit = if is_withdrawn || quick_peers.count() >= self.quorum() { HUNG_ALONE } else { HUNG };
         (self.disk.waited() > limit).then(|| "does not answer".to_owned())

@@ -6,17 +6,15 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, Weak},
-    time::Duration,
 };
 
 use assay_dataflow::JobId;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Error, volume::Objects};
+use crate::{Error, object::Objects, params::LISTING_REST_MAX};
 
 /// The next listing waits this many times as long as the last one took, and its askers gather meanwhile.
 const REST_FACTOR: u32 = 20;
-const REST_MAX: Duration = Duration::from_millis(1500);
 
 type LastListing = tokio::sync::Mutex<Option<Listed>>;
 
@@ -45,7 +43,7 @@ impl SharedLists {
             None => {}
         }
         let (began, objects) = (Instant::now(), list.await.map(Arc::new));
-        let next_at = Instant::now() + (began.elapsed() * REST_FACTOR).min(REST_MAX);
+        let next_at = Instant::now() + (began.elapsed() * REST_FACTOR).min(LISTING_REST_MAX);
         *last = Some(Listed { began, next_at, objects: objects.clone() });
         let remembered = shared.clone();
         tokio::spawn(async move {
@@ -66,7 +64,7 @@ impl SharedLists {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::{cell::Cell, time::Duration};
 
     use assay_commitment::Hash;
     use futures::future::join_all;

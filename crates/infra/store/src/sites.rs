@@ -13,10 +13,13 @@ use std::{
 use assay_commitment::NodeId;
 use assay_limits::Link;
 
-use crate::{Error, Key, Object, Store, health::ShareState, peer::PeerStore, placement::Location};
-
-/// The number of this notary's own site. The numbers of the others mean nothing to any other notary.
-pub(crate) const OWN_SITE: usize = 0;
+use crate::{
+    Error, Key, Object, Store,
+    health::ShareState,
+    horizon::Horizon,
+    peer::{OWN_SITE, PeerStore},
+    placement::Location,
+};
 
 impl Store {
     /// Says which notaries share each site.
@@ -49,6 +52,20 @@ impl Store {
         sites.len() >= self.quorum()
             && (sites.iter().copied().any(is_elsewhere)
                 || !could_take_here() && !self.peers.iter().any(could_take))
+    }
+
+    /// It has all that this notary owns, and all for which it stands in while others are silent or full.
+    pub(crate) fn horizon(&self) -> Horizon {
+        let mut sites = BTreeMap::<usize, usize>::new();
+        for peer in &self.peers {
+            let can_take = !peer.is_silent()
+                && peer.presence.share() != ShareState::Full
+                && !self.draining.contains(&peer.id());
+            *sites.entry(peer.site).or_default() += usize::from(can_take);
+        }
+        // Within a site, copies go by score. One that is alone at its site may be the best outside any one other.
+        let outside_largest = sites.values().sum::<usize>() - sites.values().max().unwrap_or(&0);
+        Horizon::among(self.me, sites.get(&OWN_SITE).copied().unwrap_or(outside_largest))
     }
 }
 

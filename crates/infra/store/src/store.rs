@@ -11,7 +11,6 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
@@ -35,19 +34,18 @@ use crate::{
     incoming::Takers,
     multipart::UploadNotes,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
-    peer::PeerStore,
+    params::FIND_TIMEOUT,
+    peer::{OWN_SITE, PeerStore},
     placement::Location,
     quorum::{Hedges, QuorumRequest},
     self_check::DiskProbe,
-    sites::{Crossings, OWN_SITE},
+    sites::Crossings,
     trailing::TrailingCopies,
     volume::Volume,
 };
 
 /// By itself, TLS would make a system call for every 16 KiB that it reads.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-/// How long to look for something that the caller can do without.
-const FIND_TIMEOUT: Duration = Duration::from_secs(5);
 /// The owners, and two that may have stood in for them.
 const LIKELY_HOLDERS: usize = 5;
 /// Each reads a whole object on a quorum of disks. More at once would only make each of them slow.

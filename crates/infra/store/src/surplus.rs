@@ -3,7 +3,7 @@
 //! A notary gives a copy up only once each of the object's owners has read its own back. An owner gives up nothing, so two
 //! notaries that have the same settings cannot rely on each other's copy. Of two that do not, the one with the older waits.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
@@ -14,17 +14,15 @@ use crate::{
     Error, Key, Kind, LedgerQueries, Store,
     checklist::{Chore, Size},
     holdings::{HoldingsQuery, ListScope},
+    params::{SHED_EVERY, SHED_RETRY_AFTER},
 };
 
-const RETRY_AFTER: Duration = Duration::from_secs(600);
-/// Hosts are added with a restart, so later rounds find only stand-ins' copies.
-const SHED_EVERY: Duration = Duration::from_secs(24 * 3600);
 const CONFIRMATIONS_AT_ONCE: usize = 4;
 
 impl Store {
     pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
         loop {
-            sleep(RETRY_AFTER).await;
+            sleep(SHED_RETRY_AFTER).await;
             // A full disk may get the rest of its share only by this.
             let is_full = self.repair_state.lock().unwrap().is_full;
             if (is_full || self.health().is_complete()) && self.shed(ledger).await == Ok(true) {
@@ -143,7 +141,7 @@ mod tests {
             let (dir, ledger) = (tempfile::tempdir().unwrap(), SilentLedger::default());
             let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
             store.repair_state.lock().unwrap().is_full = is_full;
-            tokio::time::timeout(2 * RETRY_AFTER, store.keep_shedding(&ledger)).await.unwrap_err();
+            tokio::time::timeout(2 * SHED_RETRY_AFTER, store.keep_shedding(&ledger)).await.unwrap_err();
             assert_eq!(ledger.0.load(Relaxed), is_full);
         }
     }

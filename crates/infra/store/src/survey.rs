@@ -10,7 +10,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
-    time::Duration,
 };
 
 use assay_commitment::{NodeId, PieceRef};
@@ -24,8 +23,9 @@ use crate::{
     health::ShareState,
     holdings::{HoldingsQuery, ListScope},
     horizon::Horizon,
+    object::Objects,
+    params::LISTS_LATE_AFTER,
     peer::PeerStore,
-    volume::Objects,
 };
 
 /// How many jobs are surveyed together, with one request to each other notary. On a busy grid every round trip waits
@@ -33,8 +33,6 @@ use crate::{
 const JOBS_AT_ONCE: usize = 64;
 /// Fewer are if their listings pass this size, which is about that of 400,000 files.
 const LISTINGS_BYTES_AT_ONCE: u64 = 16 << 20;
-/// If the other notaries' lists take longer than this, copying begins without them.
-const LISTS_LATE_AFTER: Duration = Duration::from_secs(2);
 
 /// What one look at the ledger and the volumes found.
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! Only the writer knows of them, so until they have ended it must not confirm that every object has all its copies.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::BoxFuture;
 use tokio::{
@@ -10,12 +10,12 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use crate::params::TRAILING_LATE_AFTER;
+
 /// This bounds their memory. Beyond it they are dropped, and the slow notary repairs itself later.
 const KIB_MAX: u32 = 256 << 10;
 /// What one counts for at the least, so that there are at most 1,024.
 const KIB_MIN: u32 = 256;
-/// A busy notary always has some under way. One that takes longer than this counts as missing.
-const LATE_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) struct TrailingCopies {
     room_kib: Arc<Semaphore>,
@@ -52,7 +52,12 @@ impl TrailingCopies {
     }
 
     pub fn is_any_late(&self) -> bool {
-        self.running.borrow().began.values().next().is_some_and(|began| began.elapsed() >= LATE_AFTER)
+        self.running
+            .borrow()
+            .began
+            .values()
+            .next()
+            .is_some_and(|began| began.elapsed() >= TRAILING_LATE_AFTER)
     }
 
     /// Waits until each that is under way now has ended, or is late.
@@ -60,6 +65,6 @@ impl TrailingCopies {
         let mut running = self.running.subscribe();
         let next_number = running.borrow().next_number;
         let have_ended = |running: &Running| running.began.range(..next_number).next().is_none();
-        timeout(LATE_AFTER, running.wait_for(have_ended)).await.ok();
+        timeout(TRAILING_LATE_AFTER, running.wait_for(have_ended)).await.ok();
     }
 }

@@ -22,14 +22,15 @@ use crate::{
     Error, Key, Kind, Needed, Object,
     checklist::Checklist,
     error::is_shortage,
-    folders::{files_in, remove_unfinished, sync_folders},
+    folders::{files_in, sync_folders},
     given_up::GivenUp,
     health::RepairTrigger,
     multipart::UploadNotes,
-    object::CHUNK_BYTES,
+    object::{CHUNK_BYTES, Objects},
     pack::{PACKED_BYTES_MAX, Pack},
     packs::{PackOpener, Packs},
     shared_lists::SharedLists,
+    unfinished::remove_unfinished,
 };
 
 /// Larger objects go to a bucket in parts of this size, or in 10,000 parts, which is as many as S3 takes.
@@ -41,9 +42,6 @@ const DISK_WRITES_AT_ONCE: usize = 8;
 /// Each hashes on a core of its own.
 const DISK_READS_AT_ONCE: usize = 4;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
-
-/// Objects and their sizes.
-pub(crate) type Objects = BTreeMap<Key, u64>;
 
 /// A disk folder or a bucket, with what this process knows about the objects in it.
 pub(crate) struct Volume {

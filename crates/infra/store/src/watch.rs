@@ -9,11 +9,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::{
-    Store, Withdrawal,
-    health::ShareState,
-    presence::{ONE_WAY_AFTER_PINGS, PING_EVERY},
-};
+use crate::{Store, Withdrawal, health::ShareState, params::PING_EVERY, presence::ONE_WAY_AFTER_PINGS};
 
 /// In a grid of up to seven, each watches all.
 const NEIGHBOURS_EACH_WAY: usize = 3;

@@ -116,3 +116,8 @@ fn a_full_notary_disk_refuses_new_jobs_and_loses_nothing() {
 fn the_ledger_has_room_whatever_fills_the_disk_that_it_shares_with_the_store() {
     play("shared-disk.sh");
 }
+
+#[test]
+fn a_full_disk_delays_the_ledger_and_stops_no_coordinator() {
+    play("ledger-disk.sh");
+}

@@ -171,3 +171,18 @@ fn one_worker_that_loses_udp_does_not_have_the_shuffle_forwarded() {
 fn no_job_is_acknowledged_whose_input_its_disks_have_silently_damaged() {
     play("silent-damage", None);
 }
+
+#[test]
+fn a_full_grid_that_restarts_keeps_places_for_the_workers_that_it_had() {
+    play("newcomers-displace-holders", None);
+}
+
+#[test]
+fn one_coordinators_alert_keeps_no_newcomer_from_the_others() {
+    play("one-alert-keeps-newcomers-out", None);
+}
+
+#[test]
+fn a_restarted_coordinator_keeps_no_places_for_workers_that_have_moved_to_others() {
+    expect_failure("places-kept-for-nobody", "newcomers waited");
+}

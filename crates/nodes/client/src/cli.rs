@@ -9,6 +9,7 @@ mod connect;
 mod dataset;
 mod export;
 mod given;
+mod graphs;
 mod job;
 mod machine;
 mod merge;
@@ -24,7 +25,9 @@ mod sign_up;
 mod sources;
 mod storage;
 mod submit;
+mod submit_args;
 mod templates;
+mod wait;
 
 use std::sync::Arc;
 

@@ -27,16 +27,11 @@ use crate::{
     error::{Error, RequestFailure, send},
     failover::Failover,
     known::KnownCoordinators,
+    params::{HEALTH_TIMEOUT, REQUEST_TIMEOUT, STATUS_POLL},
 };
 
-/// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
-/// How long a coordinator holds a request for a job's status (long polling). It answers at once when the job ends,
-/// so this only sets how often progress is reported.
-const POLL: Duration = Duration::from_millis(400);
 /// A change is made again only when another to the same thing has succeeded, so this many can be made at once.
 const EDIT_TRIES_MAX: usize = 100;
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Which grid to talk to, and as whom.
 #[derive(Clone, Debug, Default)]
@@ -143,9 +138,9 @@ impl Client {
         job: JobId,
         mut watch: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<JobStatus, Error> {
-        let path = format!("/v1/jobs/{job}?wait_ms={}", POLL.as_millis());
+        let path = format!("/v1/jobs/{job}?wait_ms={}", STATUS_POLL.as_millis());
         loop {
-            match self.call::<JobStatus>(Method::GET, &path, Bytes::new(), POLL).await {
+            match self.call::<JobStatus>(Method::GET, &path, Bytes::new(), STATUS_POLL).await {
                 Ok(status) if status.phase.is_final() => return Ok(status),
                 Ok(status) => watch(Ok(&status)),
                 Err(outage @ Error::Unavailable(_)) => watch(Err(&outage)),

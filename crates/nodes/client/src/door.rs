@@ -3,7 +3,7 @@
 use assay_api::{NO_ROOM, ROOM_TAKEN};
 use indicatif::ProgressBar;
 
-use crate::{Error, notaries::RECHECK_EVERY};
+use crate::{Error, params::RECHECK_EVERY};
 
 /// What a submitter can say about the room that a job takes.
 #[derive(Clone, Copy, Debug, Default)]

@@ -12,9 +12,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Client,
-    client::{REQUEST_TIMEOUT, header},
+    client::header,
     error::{Error, NodeFailures, RequestFailure, successful},
     notaries::until_suspect,
+    params::REQUEST_TIMEOUT,
 };
 
 /// At 256 kbit/s, three copies of a body of this size take 3 s.

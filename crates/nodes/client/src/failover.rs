@@ -21,12 +21,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{
     error::{Error, NodeFailures, RequestFailure},
     known::KnownCoordinators,
+    params::{HEDGE_AFTER, RETRY_AFTER},
 };
 
-/// A healthy coordinator answers within a few round trips. Four frozen ones in a row cost 2 s.
-const HEDGE_AFTER: Duration = Duration::from_millis(500);
-/// The pause before a coordinator that was unavailable is asked again. An election takes a few of these.
-const RETRY_AFTER: Duration = Duration::from_millis(150);
 const UNAVAILABLE: &str = "the grid is unavailable: a majority of its coordinators must be up and reachable";
 
 pub(crate) struct Failover {

@@ -155,6 +155,17 @@ pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
     progress.suspend(|| eprintln!("warning: {warning}"));
 }
 
+/// How an input is read.
+#[derive(Clone, Copy)]
+pub struct ReadOptions {
+    /// How many threads read local files. The parts do not depend on it.
+    pub threads: usize,
+    /// Whether the receipt is to have each input file's SHA-256.
+    pub checksums: bool,
+    /// Whether a file may be given more than once, and count each time.
+    pub allow_repeats: bool,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -22,11 +22,14 @@ mod failover;
 mod fetch;
 mod input;
 mod known;
+mod measured_input;
 mod notaries;
 mod origin;
+mod params;
 mod plan;
 mod remote_graph;
 mod repeats;
+mod result_folder;
 mod selection;
 mod sources;
 mod staging;
@@ -41,8 +44,10 @@ pub use indicatif::ProgressBar;
 pub use input::{InputSource, LocalFile};
 pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
-pub use submit::{JobRequest, ReadOptions, UnfinishedUpload};
-pub use verify::{Rejection, Verified, verify, verify_selection};
+pub use submit::{JobRequest, UnfinishedUpload};
+pub use verify::{Verified, verify, verify_selection};
+
+pub use crate::{input::ReadOptions, result_folder::Rejection};
 
 /// Checks at compile time that the client's futures are `Send`. Callers spawn them on a threaded runtime, and one
 /// stray borrow in a closure would forbid that.

@@ -33,18 +33,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Client,
     error::{Error, NodeFailures, RequestFailure},
+    params::{GIVE_UP_AFTER, PROBE_EVERY, RECHECK_EVERY},
 };
 
-/// How long one transfer may keep failing on every notary.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
-/// It doubles with each round of the notaries, in case our own upload is what delays the probes.
-const PROBE_EVERY: Duration = Duration::from_millis(750);
 /// Every notary is tried at least this often, even if one round takes longer than [`GIVE_UP_AFTER`].
 const ROUNDS_MIN: u32 = 2;
 /// A busy notary is asked again every 2 s.
 const BUSY_ROUND_MAX: u32 = 4;
-/// How long an outage is left alone before it is tried again, and how often the list of notaries is renewed.
-pub(crate) const RECHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// What a pool's capability is for.
 #[derive(Clone, Copy)]

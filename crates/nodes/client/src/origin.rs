@@ -15,7 +15,7 @@ use walkdir::WalkDir;
 
 use crate::{
     Rejection,
-    verify::{name_of, on_every_core, read_receipt},
+    result_folder::{name_of, on_every_core, read_receipt},
 };
 
 const ORIGIN_FILE: &str = "origin.json";

@@ -4,7 +4,6 @@
 use std::{
     path::Path,
     sync::{Mutex, Once},
-    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -22,16 +21,15 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client,
-    client::{REQUEST_TIMEOUT, public_http_client},
+    client::public_http_client,
     error::{RequestFailure, send},
     notaries::{FirstChoice, NotaryPool, Purpose},
+    params::{PUBLIC_SILENCE_MAX, REQUEST_TIMEOUT},
 };
 
 const PROOFS_IN_FLIGHT: usize = 8;
 /// A proof ends with the bucket that takes it past 16 MB, so only a server that never stops sends this much.
 const REPLY_BYTES_MAX: usize = 1 << 30;
-/// A stranger's look-up waits for those of other addresses, and perhaps for a notary that has frozen.
-const PUBLIC_SILENCE_MAX: Duration = LEASE.saturating_mul(3);
 
 /// A k-mer result on a grid, whose receipt has been checked.
 pub(crate) struct RemoteGraph {

@@ -11,7 +11,7 @@ use assay_api::DatasetContents;
 use assay_program::InputSummary;
 use indicatif::ProgressBar;
 
-use crate::{LocalFile, input::warn, submit::MeasuredInput};
+use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
 const ADVICE: &str = "If it should count each time, give --allow-repeats";
 

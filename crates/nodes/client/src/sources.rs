@@ -14,8 +14,8 @@ use indicatif::ProgressBar;
 use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
+    input::ReadOptions,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_bases, declared_sample, pipes},
-    submit::ReadOptions,
     upload::{EarlyWork, Uploader},
 };
 

@@ -11,8 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{
-    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
-    notary::{Measured, parse_bearer},
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, notary::parse_bearer,
     signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceTable};
@@ -22,9 +21,10 @@ use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
+    Client, Error, InputSource, JobPlanner, RoomOptions,
     door::{is_no_room, when_admitted},
-    input::{set_length, warn},
+    input::{ReadOptions, set_length, warn},
+    measured_input::MeasuredInput,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
@@ -46,44 +46,6 @@ pub struct JobRequest {
     pub options: ReadOptions,
     /// What to call the job. A retry under the same key keeps the name that was acknowledged first.
     pub name: Option<String>,
-}
-
-/// How an input is read.
-#[derive(Clone, Copy)]
-pub struct ReadOptions {
-    /// How many threads read local files. The parts do not depend on it.
-    pub threads: usize,
-    /// Whether the receipt is to have each input file's SHA-256.
-    pub checksums: bool,
-    /// Whether a file may be given more than once, and count each time.
-    pub allow_repeats: bool,
-}
-
-/// An input whose size is known, as far as it can be.
-pub(crate) enum MeasuredInput<'a> {
-    Files(&'a [LocalFile]),
-    Urls(&'a [String], Measured),
-}
-
-impl MeasuredInput<'_> {
-    pub fn file_list(&self) -> Result<assay_api::FileList, Error> {
-        Ok(match self {
-            Self::Files(files) => Submission::file_list(files.iter().map(|file| &file.input_file().name))?,
-            Self::Urls(_, measured) => measured.list,
-        })
-    }
-
-    pub fn samples(&self) -> Vec<InputSample> {
-        match self {
-            Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
-            Self::Urls(urls, measured) => {
-                let unsized_files = measured.files.iter().filter(|file| file.bytes.is_none());
-                let mut samples = vec![(Some(measured.bytes), guess_head(&without_signature(&urls[0])))];
-                samples.extend(unsized_files.map(|_| (None, Vec::new())));
-                samples
-            }
-        }
-    }
 }
 
 impl JobRequest {
@@ -379,15 +341,6 @@ impl Client {
             confirmed => drop(confirmed?),
         }
         when_admitted(&uploader.progress, || self.submit_upload(submission)).await.map(drop)
-    }
-}
-
-/// Only the widths of the plan depend on this guess. The format itself is told by content.
-fn guess_head(url: &str) -> Vec<u8> {
-    match url.rsplit('.').next() {
-        Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2") => vec![0x1f],
-        Some("fa" | "fasta" | "fna") => vec![b'>'],
-        _ => Vec::new(),
     }
 }
 

@@ -38,9 +38,11 @@ use crate::{
     Client, Error, LocalFile,
     door::is_room_taken,
     error::{RequestFailure, send},
-    notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
+    input::ReadOptions,
+    measured_input::MeasuredInput,
+    notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
+    params::RECHECK_EVERY,
     repeats,
-    submit::{MeasuredInput, ReadOptions},
 };
 
 /// A side input's pieces are 64 MiB each.

@@ -18,8 +18,10 @@ use axum::{
     response::IntoResponse,
     routing::post,
 };
+use tokio::time::timeout;
 
 use crate::{
+    params::QUESTION_POLL,
     public_cache::PublicCache,
     room,
     shared::{Replicated, Shared, unix_time},
@@ -32,7 +34,7 @@ const PAGE_OUTPUTS_MAX: usize = 16_384;
 pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
     let old_roster = shared.config.grid_key.sign(assay_protocol::OldRoster::from(roster.body.clone()));
-    let input_questions = crate::input_questions::routes(shared.clone());
+    let input_questions = input_question_routes(shared.clone());
     let respond = async move |caller: Caller, headers: HeaderMap, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
         if let Some(refusal) = crate::incarnation::refusal(&shared, &headers, &ask) {
@@ -248,4 +250,19 @@ fn credit(ledger: &Ledger, ranking: &Ranking, worker: NodeId) -> Credit {
         team: account.team.clone(),
         project: ledger.project().clone(),
     }
+}
+
+fn input_question_routes(shared: Arc<Shared>) -> Router {
+    let (asked, answered) = (shared.clone(), shared.clone());
+    let question = async move |caller: Caller| {
+        Postcard(timeout(QUESTION_POLL, asked.input_questions.next_for(caller.id)).await.ok())
+    };
+    let answer = async move |Postcard((number, answer))| {
+        answered.input_questions.answer(number, answer);
+        Postcard(())
+    };
+    let routes = Router::new()
+        .route(coordinator_path::INPUT_QUESTION, post(question))
+        .route(coordinator_path::INPUT_ANSWER, post(answer));
+    only_for(move |key| shared.config.roster.is_notary(key), routes)
 }

@@ -9,7 +9,6 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::ensure;
@@ -18,7 +17,11 @@ use assay_ledger::{Backup, Command, Ledger};
 use assay_protocol::{Member, Roster, stamp};
 use tokio::task::spawn_blocking;
 
-use crate::{Config, folder_format, shared::Shared};
+use crate::{
+    Config, folder_format,
+    params::{BACKUP_RETRY_AFTER, LEDGER_POLL},
+    shared::Shared,
+};
 
 const COPY_NAME: &str = "backup";
 const DRAFT_NAME: &str = "backup.draft";
@@ -26,8 +29,6 @@ const ID_NAME: &str = "BACKUP";
 const RESTORED_NAME: &str = "RESTORED";
 /// What a coordinator keeps in its folder beside Raft's files.
 const LABELS: [&str; 3] = [stamp::FILE_NAME, "GRID", OwnIncarnation::FILE_NAME];
-const CHECK_EVERY: Duration = Duration::from_millis(250);
-const RETRY_AFTER: Duration = Duration::from_secs(3);
 
 /// The folder in which the coordinator of `dir` has set its ledger aside, and the id of the backup that this is for.
 pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
@@ -82,7 +83,7 @@ pub(crate) async fn take_part(shared: Arc<Shared>) {
     let (restored, mut copied) =
         (backup_id(&dir.join(RESTORED_NAME)), ledger_for_backup(dir).map(|(_, id)| id));
     loop {
-        tokio::time::sleep(CHECK_EVERY).await;
+        tokio::time::sleep(LEDGER_POLL).await;
         let next_step = |ledger: &Ledger| match ledger.backup() {
             // Each copy lacks its own report. If none is due, only this host was restored, and the backup goes on.
             Some(backup) if restored == Some(backup.id) => {
@@ -111,7 +112,7 @@ pub(crate) async fn take_part(shared: Arc<Shared>) {
         if let Err(error) = outcome {
             tracing::warn!(%error, "cannot do this coordinator's part in a backup");
             remove(dir.join(DRAFT_NAME)).await.ok();
-            tokio::time::sleep(RETRY_AFTER).await;
+            tokio::time::sleep(BACKUP_RETRY_AFTER).await;
         }
     }
 }

@@ -8,7 +8,6 @@ use std::{
     io::{self, Write},
     path::Path,
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -16,10 +15,9 @@ use assay_commitment::NodeId;
 use assay_ledger::Ledger;
 use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
-use crate::{Config, shared::Shared};
+use crate::{Config, params::LEDGER_POLL, shared::Shared};
 
 const DRAFT_NAME: &str = "FORMAT.draft";
-const MIGRATION_RETRY: Duration = Duration::from_millis(250);
 /// Holds the grid's first key: twice, so that damage does not look like another grid. Nothing in a ledger names its
 /// grid, so another's could pass for the newest copy of ours.
 const GRID_NAME: &str = "GRID";
@@ -95,7 +93,7 @@ async fn migrate_old_ledger(shared: &Shared) {
             Ok(Some(migration)) => drop(shared.replica.propose(migration).await),
             Err(_) => {}
         }
-        tokio::time::sleep(MIGRATION_RETRY).await;
+        tokio::time::sleep(LEDGER_POLL).await;
     }
 }
 

@@ -50,8 +50,10 @@ use crate::{
 const INVENTORIES_PER_SECOND: u64 = 12_500;
 /// All the memory that workers' long frames may take while they arrive.
 const LONG_FRAME_BYTES_MAX: usize = 256 << 20;
-/// How soon a suspended account's sessions close. The ledger refuses its answers at once.
+/// How often sessions are reviewed, to close those of suspended accounts. The ledger and the leader refuse them at once.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// This many are reviewed at a time. All of 100,000 in every second took a quarter of a core.
+const REVIEWED_AT_ONCE: usize = 2000;
 
 /// This coordinator's sessions with runners, and its link to the leader.
 pub(crate) struct Gateway {
@@ -185,14 +187,15 @@ impl Gateway {
 
     /// Ends the sessions of workers that the ledger no longer admits, and all once our capabilities are refused.
     async fn review_admissions(&self) {
+        let mut unreviewed = Vec::new();
         loop {
             tokio::time::sleep(REVIEW_PERIOD).await;
             self.rate_limiters.forget_refilled();
             let members = self.shared.replica.peek(|ledger| ledger.members().clone());
-            let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
             if !crate::rotation::may_serve_runners(&self.shared) {
-                sessions.iter().for_each(|session| session.end(CloseReason::OldSigningKey));
+                self.sessions().by_id.values().for_each(|session| session.end(CloseReason::OldSigningKey));
             }
+            let sessions = next_for_review(&self.sessions().by_id, &mut unreviewed);
             for session in sessions.iter().filter(|session| !session.is_notary) {
                 // A worker that has only just enrolled may be unknown to our copy.
                 if members.admit(session.runner).is_err_and(|why| why != Refusal::UnknownWorker) {
@@ -201,5 +204,35 @@ impl Gateway {
                 tokio::task::consume_budget().await;
             }
         }
+    }
+}
+
+/// Takes the next sessions of a round, which is begun afresh once none is left `unreviewed`.
+fn next_for_review<S: Clone>(all: &HashMap<SessionId, S>, unreviewed: &mut Vec<SessionId>) -> Vec<S> {
+    if unreviewed.is_empty() {
+        unreviewed.extend(all.keys());
+    }
+    let next = unreviewed.drain(unreviewed.len().saturating_sub(REVIEWED_AT_ONCE)..);
+    next.filter_map(|id| all.get(&id).cloned()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_session_is_reviewed_in_its_turn_while_others_arrive() {
+        let first = 3 * REVIEWED_AT_ONCE as u64;
+        let mut all: HashMap<_, _> = (0..first).map(|id| (SessionId(id), id)).collect();
+        let (mut unreviewed, mut reviewed) = (Vec::new(), Vec::new());
+        for newcomer in first..first + 3 {
+            let next = next_for_review(&all, &mut unreviewed);
+            assert_eq!(next.len(), REVIEWED_AT_ONCE);
+            reviewed.extend(next);
+            all.insert(SessionId(newcomer), newcomer);
+        }
+        reviewed.sort();
+        assert!(reviewed.into_iter().eq(0..first));
+        assert!(!next_for_review(&all, &mut unreviewed).is_empty());
     }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use assay_liveness::HEARTBEAT_MAX;
 
+use crate::params::HEARTBEAT_MIN;
+
 /// The interval grows so that the whole grid sends at most this many heartbeats. It is 2.5 s for 25,000 workers.
 const HEARTBEATS_PER_SECOND: u32 = 10_000;
-const HEARTBEAT_MIN: Duration = Duration::from_millis(400);
 
 pub(crate) fn heartbeat_for(runners: u64) -> Duration {
     // Rounded up to thousands, so that the interval does not change whenever one worker joins or leaves.

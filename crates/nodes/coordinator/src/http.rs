@@ -22,6 +22,7 @@ mod publication;
 mod published;
 mod rate_limit;
 mod report;
+mod scrape;
 mod sources;
 mod storage;
 mod stored;
@@ -55,12 +56,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub(crate) use self::dashboard::record_timelines;
 use self::published::PublishedResults;
-pub(crate) use self::{auth::has_known_token, dashboard::record_timelines};
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,
-    scrape,
     shared::{Shared, unix_time},
 };
 

@@ -5,33 +5,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex},
-    time::Duration,
+    sync::Mutex,
 };
 
 use assay_api::{Cause, Problem, STILL_CONFIRMING};
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
-use assay_https::{Caller, Postcard, only_for};
-use assay_protocol::coordinator_path;
-use axum::{Router, routing::post};
 use tokio::{
     sync::{Notify, mpsc},
     time::{Instant, timeout},
 };
 
-use crate::shared::Shared;
-
-/// How long a notary is kept waiting for a question.
-const POLL: Duration = Duration::from_secs(2);
-/// A client gives a short request 7 s, in which two frozen notaries must be passed.
-const HEDGE_AFTER: Duration = Duration::from_secs(1);
-/// If no notary comes for this long, the client is sent on to another coordinator.
-const UNTAKEN_MAX: Duration = Duration::from_secs(3);
-/// A notary may have to save parts again, or list a slow store, and goes on with that for whoever asks next. The client is told
-/// to ask again before it would give up, which for a long request is later.
-const WAIT_MIN: Duration = Duration::from_secs(4);
-const WAIT_PER_PIECE: Duration = Duration::from_millis(10);
+use crate::params::{ANSWER_WAIT_MIN, ANSWER_WAIT_PER_PIECE, HEDGE_AFTER, UNTAKEN_MAX};
 
 /// The questions that wait for an answer, by their numbers.
 #[derive(Default)]
@@ -68,7 +53,9 @@ impl InputQuestions {
         let (began, mut failures, mut why) = (Instant::now(), 0, "none answers".to_owned());
         loop {
             let is_with_a_notary = self.offer(asking.1) > failures;
-            if is_with_a_notary && began.elapsed() >= WAIT_MIN + WAIT_PER_PIECE * pieces.len() as u32 {
+            if is_with_a_notary
+                && began.elapsed() >= ANSWER_WAIT_MIN + ANSWER_WAIT_PER_PIECE * pieces.len() as u32
+            {
                 return Err(Cause::Unavailable.because(format!("{STILL_CONFIRMING}; send the request again")));
             }
             if !is_with_a_notary && began.elapsed() >= UNTAKEN_MAX {
@@ -94,7 +81,7 @@ impl InputQuestions {
         question.taken_by.len()
     }
 
-    async fn next_for(&self, notary: NodeId) -> (u64, JobId, Vec<PieceRef>) {
+    pub async fn next_for(&self, notary: NodeId) -> (u64, JobId, Vec<PieceRef>) {
         loop {
             let offered = self.offered.notified();
             let is_for_it = |(_, it): &(_, &mut Question)| it.is_offered && !it.taken_by.contains(&notary);
@@ -107,24 +94,9 @@ impl InputQuestions {
         }
     }
 
-    fn answer(&self, number: u64, answer: Result<(), Problem>) {
+    pub fn answer(&self, number: u64, answer: Result<(), Problem>) {
         self.open.lock().unwrap().get(&number).inspect(|question| _ = question.answers.send(answer));
     }
-}
-
-pub(crate) fn routes(shared: Arc<Shared>) -> Router {
-    let (asked, answered) = (shared.clone(), shared.clone());
-    let question = async move |caller: Caller| {
-        Postcard(timeout(POLL, asked.input_questions.next_for(caller.id)).await.ok())
-    };
-    let answer = async move |Postcard((number, answer))| {
-        answered.input_questions.answer(number, answer);
-        Postcard(())
-    };
-    let routes = Router::new()
-        .route(coordinator_path::INPUT_QUESTION, post(question))
-        .route(coordinator_path::INPUT_ANSWER, post(answer));
-    only_for(move |key| shared.config.roster.is_notary(key), routes)
 }
 
 #[cfg(test)]

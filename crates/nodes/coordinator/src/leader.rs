@@ -11,10 +11,7 @@ mod proposer;
 mod routes;
 mod term;
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use assay_https::{Caller, Stream, StreamListener};
 use assay_ledger::Command;
@@ -22,13 +19,10 @@ use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
     link::{self, LeaderInbox},
+    params::{ELECTION_MAX, LEDGER_POLL},
     shared::Shared,
     website::acme,
 };
-
-const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
-/// How soon the leader notices that a tick is due.
-const CLOCK_POLL: Duration = Duration::from_millis(250);
 
 pub(crate) async fn run(shared: Arc<Shared>, mut links: StreamListener, inbox: LeaderInbox) {
     let accept_links = async {
@@ -65,7 +59,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
             () = deposed() => {}
             lagged = term::run(shared.clone(), elected.term, inbox.open()) => {
                 // A second scheduler in one term would reuse the first one's names for attempts.
-                if timeout(DEPOSAL_WAIT, deposed()).await.is_err() {
+                if timeout(ELECTION_MAX, deposed()).await.is_err() {
                     return tracing::error!(%lagged, "the scheduler cannot keep up, so another node should lead");
                 }
             }
@@ -82,13 +76,13 @@ async fn keep_time(shared: &Shared) {
     while let Some(command) = shared.replica.peek(|it| it.unrecorded_cold_start(shared.replica.cold_start()))
     {
         if shared.replica.propose(command).await.is_err() {
-            tokio::time::sleep(CLOCK_POLL).await;
+            tokio::time::sleep(LEDGER_POLL).await;
         }
     }
     let clock = || shared.replica.peek(|ledger| ledger.clock());
     let (mut from, mut read_at) = (clock(), Instant::now());
     loop {
-        tokio::time::sleep(CLOCK_POLL).await;
+        tokio::time::sleep(LEDGER_POLL).await;
         if shared
             .replica
             .peek(|ledger| ledger.tick_period())

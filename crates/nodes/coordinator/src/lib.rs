@@ -15,7 +15,6 @@
 
 mod ask;
 mod backup;
-mod ballast;
 pub mod cli;
 mod config;
 mod folder_format;
@@ -31,11 +30,11 @@ mod link;
 mod metrics;
 mod newest_roster;
 mod notary_alerts;
+mod params;
 mod ports;
 mod public_cache;
 mod room;
 mod rotation;
-mod scrape;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -129,11 +128,14 @@ impl Coordinator {
             coordinators: raft_routes.merge(link_routes),
             runners: session_routes.merge(ask::routes(shared.clone(), public.clone())),
             clients: http::router(shared.clone(), gateway.clone(), public),
+            sheds_newcomer: Arc::new({
+                let gateway = gateway.clone();
+                move || gateway.sheds_newcomer()
+            }),
         };
         let threads = ports.serve(&shared, routers, &mut parts)?;
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
-        parts.spawn(ballast::keep(shared.config.dir.clone()));
         parts.spawn(backup::take_part(shared.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(http::record_timelines(shared.clone()));

@@ -10,7 +10,6 @@
 use std::{
     io,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use assay_commitment::NodeId;
@@ -24,7 +23,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::shared::View;
+use crate::{params::LINK_HEARTBEAT, shared::View};
 
 /// Where a coordinator accepts links, on the port that it has for Raft.
 pub(crate) const PATH: &str = "/link/3";
@@ -39,7 +38,6 @@ const DOWN_QUEUE_MAX: usize = 250_000;
 /// A notary's inventory of 400,000 outputs is 18 MB.
 const FRAME_BYTES_MAX: usize = 128 << 20;
 const BATCH_BYTES: usize = 64 << 10;
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// Names a session within its gateway. Never used twice by one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,9 +98,14 @@ pub(crate) struct NewLink {
 }
 
 impl LeaderInbox {
+    /// A leader greets the link at once. Its loop may take seconds to begin with a large job, and gateways that waited for
+    /// that would think themselves cut off, and shed the whole fleet.
     pub fn offer(&self, member_id: usize, link: LeaderEnd) {
-        if let Some(sender) = &*self.0.lock().unwrap() {
-            let _ = sender.try_send(NewLink { member_id, link });
+        if let Some(sender) = &*self.0.lock().unwrap()
+            && let Ok(room) = sender.try_reserve()
+        {
+            let _ = link.send.try_send(Down::View(Arc::default()));
+            room.send(NewLink { member_id, link });
         }
     }
 
@@ -121,7 +124,7 @@ pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
 impl<Out: DeserializeOwned, In: Serialize> LinkEnd<Out, In> {
     /// Connects these queues to a stream, until the link breaks.
     pub async fn carry(self, stream: Stream) -> Result<(), Error> {
-        let ((from, to), far_end) = (tokio::io::split(stream), PeerWatch::new(HEARTBEAT));
+        let ((from, to), far_end) = (tokio::io::split(stream), PeerWatch::new(LINK_HEARTBEAT));
         tokio::select! {
             ended = write(self.receive, to) => ended,
             ended = read(far_end.watch(from), self.send) => ended,
@@ -136,7 +139,7 @@ async fn write<T: Serialize>(
     mut to: impl AsyncWrite + Unpin,
 ) -> Result<(), Error> {
     loop {
-        let first = match tokio::time::timeout(HEARTBEAT, queue.recv()).await {
+        let first = match tokio::time::timeout(LINK_HEARTBEAT, queue.recv()).await {
             Ok(None) => return Ok(()),
             waited => waited.unwrap_or(None),
         };
@@ -168,6 +171,21 @@ async fn read<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_leader_greets_a_link_and_it_does_so_before_its_loop_has_begun() {
+        let inbox = LeaderInbox::default();
+        let is_greeted = || {
+            let (mut gateways, leaders) = pair();
+            inbox.offer(0, leaders);
+            gateways.receive.try_recv().is_ok()
+        };
+        assert!(!is_greeted());
+        let new_links = inbox.open();
+        assert!(is_greeted());
+        drop(new_links);
+        assert!(!is_greeted());
+    }
 
     #[test]
     fn the_link_keeps_its_released_format() {

@@ -3,19 +3,14 @@
 //! None of it is in the ledger, because all of it can be temporary: even a lost file may come back from a backup. A
 //! notary repeats each alert while it is true, and the alert expires when the notary stops.
 
-use std::{
-    collections::BTreeMap,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::Mutex, time::Instant};
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::Ledger;
 use assay_protocol::Trouble;
 
-/// Long enough that a few missed reports hide nothing.
-const ALERT_LIFETIME: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
+use crate::params::ALERT_LIFETIME;
 
 /// The latest alerts, each with the time at which it came.
 #[derive(Default)]

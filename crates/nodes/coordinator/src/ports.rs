@@ -45,6 +45,8 @@ pub(crate) struct Routers {
     pub coordinators: Router,
     pub runners: Router,
     pub clients: Router,
+    /// Whether a worker that can wait is put off before its handshake.
+    pub sheds_newcomer: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// The threads that serve the ports. Dropping them closes every connection of a runner, a client or a browser.
@@ -98,7 +100,7 @@ impl Ports {
         parts: &mut JoinSet<()>,
     ) -> anyhow::Result<PortThreads> {
         let Self { raft, mut runners, api, website, runner_threads } = self;
-        let Routers { coordinators, runners: for_runners, clients } = routers;
+        let Routers { coordinators, runners: for_runners, clients, sheds_newcomer } = routers;
         let (mut website_threads, mut on_runners_port) = (None, clients.clone());
         if let Some(WebsitePorts { secure, plain, threads }) = website {
             let (certificate, public) =
@@ -122,7 +124,7 @@ impl Ports {
         let beside_runners =
             if runners.has_certificate() || api.is_none() { on_runners_port } else { Router::new() };
         parts.spawn_on(
-            runners.with_nodes(for_nodes(for_runners)).serve(beside_runners),
+            runners.with_nodes(for_nodes(for_runners)).shedding_when(sheds_newcomer).serve(beside_runners),
             runner_threads.handle(),
         );
         let api_threads = api.map(|(api, threads)| {

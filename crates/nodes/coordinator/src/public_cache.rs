@@ -1,16 +1,13 @@
 //! The public summary and the ranking of accounts, computed at most once a second however many ask.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_raft::Unavailable;
 use assay_website::Ranking;
 use bytes::Bytes;
 use tokio::{sync::Mutex, task::spawn_blocking, time::Instant};
 
-use crate::shared::Shared;
-
-/// Computing them takes a few milliseconds for 25,000 accounts, so this holds it to under 1% of a core.
-const LIFETIME: Duration = Duration::from_secs(1);
+use crate::{params::PUBLIC_CACHE_LIFETIME, shared::Shared};
 
 /// Clones share what is cached.
 #[derive(Clone, Default)]
@@ -30,7 +27,9 @@ impl PublicCache {
             return Err(Unavailable::CatchingUp);
         }
         let mut cached = self.0.clone().lock_owned().await;
-        if let Some(fresh) = cached.as_ref().filter(|snapshot| snapshot.taken.elapsed() < LIFETIME) {
+        if let Some(fresh) =
+            cached.as_ref().filter(|snapshot| snapshot.taken.elapsed() < PUBLIC_CACHE_LIFETIME)
+        {
             return Ok(fresh.clone());
         }
         let (ledger, fleet) = (shared.replica.peek(Clone::clone), shared.view().fleet);

@@ -4,10 +4,7 @@
 //! which secrets its settings have retired, before it says that it is ready. One that finds its own secret among those
 //! answers 503 to whatever needs it, and clients move on. It still votes.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use assay_api::{Cause, Problem};
 use assay_commitment::{Hash, NodeId, SecretKey};
@@ -19,14 +16,12 @@ use tokio::task::JoinSet;
 
 use crate::{
     Config,
+    params::{PEERS_TIMEOUT, ROTATION_RETRY_AFTER},
     shared::{Shared, unix_time},
 };
 
 /// Where a coordinator asks another whether a secret has been replaced.
 const IS_RETIRED_PATH: &str = "/is-retired";
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// How long a silent coordinator's word on the root token is awaited. It takes three round trips.
-const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How settings and the ledger name a root token without giving it away.
 pub fn root_token_hash(token: &str) -> Hash {
@@ -58,7 +53,7 @@ pub(crate) async fn record(shared: Arc<Shared>) {
         if shared.replica.health().is_ready() {
             _ = shared.replica.propose(Command::Retire(retired_by(&shared.config))).await;
         }
-        tokio::time::sleep(RETRY_AFTER).await;
+        tokio::time::sleep(ROTATION_RETRY_AFTER).await;
     }
     std::future::pending().await
 }

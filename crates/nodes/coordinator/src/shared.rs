@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::Deref,
     sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
 use assay_api::Fleet;
@@ -24,10 +24,8 @@ use crate::{
     metrics::Metrics,
     newest_roster::{NewestRoster, Survey},
     notary_alerts::NotaryAlerts,
+    params::READERS_GONE,
 };
-
-/// By this time after a change, nobody still looks at the ledger from before it.
-const READERS_GONE: Duration = Duration::from_secs(1);
 
 /// The state that all of a coordinator's tasks share.
 pub(crate) struct Shared {

@@ -10,7 +10,7 @@
 pub(crate) mod acme;
 mod certificate;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_api::Cause;
 use axum::{
@@ -24,10 +24,7 @@ use axum::{
 use rustls::server::ResolvesServerCert;
 
 use self::certificate::LedgerCertificate;
-use crate::{config::WebsiteConfig, http, shared::Shared};
-
-/// How long a challenge that is unknown here waits for this node's copy of the ledger to catch up with the leader's.
-const REPLICATION_WAIT: Duration = Duration::from_secs(2);
+use crate::{config::WebsiteConfig, http, params::REPLICATION_WAIT, shared::Shared};
 
 /// Presents whichever certificate the ledger has.
 pub(crate) fn certificate(shared: &Arc<Shared>) -> Arc<dyn ResolvesServerCert> {

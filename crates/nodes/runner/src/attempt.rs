@@ -30,15 +30,9 @@ use crate::{
     kernel::KernelRun,
     node::RunnerNode,
     output_store::{InputCache, JobOutputs},
+    params::{BACKGROUND_DELAY, SAVE_PERIOD},
     transfer::PeerClient,
 };
-
-/// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are answered even
-/// by a runner that is never idle.
-const BACKGROUND_DELAY: Duration = Duration::from_secs(10);
-
-/// A restart loses what has been fetched for at most this long. Inputs that come sooner never touch the disk for its sake.
-const SAVE_PERIOD: Duration = Duration::from_secs(2);
 
 /// One try by this runner at one thing that a task needs. Its methods are the steps: fetch, run, store and sign.
 pub struct Attempt {

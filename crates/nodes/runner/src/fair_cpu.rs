@@ -27,10 +27,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use self::queue::{ComputationId, RunQueue};
-use crate::error::StepError;
-
-/// How long a user's code runs before its core is given out again. A switch of threads costs a thousandth of this.
-const TIME_SLICE: Duration = Duration::from_millis(10);
+use crate::{error::StepError, params::TIME_SLICE};
 
 /// A fair-share scheduler for computations that block a thread. Clones share the same cores.
 #[derive(Clone)]

@@ -27,6 +27,7 @@ mod kernel;
 mod links;
 mod node;
 mod output_store;
+mod params;
 mod peers;
 mod prefetch;
 mod programs;

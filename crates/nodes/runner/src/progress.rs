@@ -1,16 +1,9 @@
 //! Telling the scheduler what this runner's attempts still lack. It is the scheduler's only measure of their holders.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use assay_fetch::{ReportTimer, params::REPORT_INTERVAL_MIN};
+use assay_fetch::ReportTimer;
 use assay_protocol::Missing;
-
-use crate::node::RunnerNode;
-
-/// After a message, the pause before the next is one shortest interval, plus one more for each this many bytes. A
-/// coordinator counts each kilobyte as a message, so reports then take at most 20 of the 50 messages a second that it
-/// allows a worker.
-const BYTES_PER_INTERVAL: usize = 2048;
 
 /// One attempt's fetch, and what the scheduler has heard of it.
 pub struct ProgressTracker {
@@ -68,23 +61,5 @@ impl ProgressTracker {
             self.timer.reported(now);
             self.missing.clone()
         })
-    }
-}
-
-/// Sends one message whenever a report is due, with all that are nearly so.
-pub async fn report(node: Arc<RunnerNode>) {
-    loop {
-        let (now, heartbeat) = (node.started.elapsed(), node.heartbeat());
-        match node.attempt_table.progress_due(heartbeat) {
-            None => node.attempt_table.progressed().await,
-            Some(due) if due > now => {
-                drop(tokio::time::timeout(due - now, node.attempt_table.progressed()).await)
-            }
-            Some(_) => {
-                let bytes = node.attempt_table.send_progress(now, heartbeat);
-                let intervals = 1.0 + bytes as f64 / BYTES_PER_INTERVAL as f64;
-                tokio::time::sleep(REPORT_INTERVAL_MIN.mul_f64(intervals)).await;
-            }
-        }
     }
 }

@@ -10,32 +10,39 @@
 //! thief may have caused it.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
+    sync::Mutex,
     time::Duration,
 };
 
 use assay_commitment::{NodeId, Signed};
+use assay_https::{Client, Error};
 use assay_protocol::{Invitation, Peer, Roster, coordinator_path};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Membership, RunnerNode, roster::ROSTER_BYTES_MAX};
+use crate::{
+    Membership, RunnerNode,
+    params::{ASK_EVERY, ASK_EVERY_IN_DOUBT, ASK_EVERY_WHILE_LOST, ASK_PATIENCE},
+};
 
-/// On average, like the next three. 25,000 workers then put seven questions a second to each coordinator.
-const ASK_EVERY: Duration = Duration::from_secs(3600);
-/// While the roster is not the trusted one, as when a change is half installed: 80 questions a second.
-const ASK_EVERY_IN_DOUBT: Duration = Duration::from_secs(300);
-/// The same with no session. Such a worker dials more often than this anyway.
-const ASK_EVERY_WHILE_LOST: Duration = Duration::from_secs(10);
 /// All workers hear of a change at once, and the heartbeat grows with their number.
 const ASK_AFTER_NEWS_HEARTBEATS: u32 = 8;
-/// It passes only if most of them are gone.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The coordinator of the present session. Whoever clears it ends the session.
 pub(crate) type Session = watch::Sender<Option<NodeId>>;
+
+/// For how long each coordinator has put a question off: zero if it answered. The silent are left out.
+type Pauses = Mutex<BTreeMap<NodeId, Duration>>;
+
+/// The shortest pause, if most coordinators have asked for one and none has answered. A thief alone must not keep a worker out,
+/// and one that answers may have room.
+fn pause_of_most(pauses: &BTreeMap<NodeId, Duration>, coordinators: usize) -> Option<Duration> {
+    let shortest = *pauses.values().min()?;
+    if 2 * pauses.len() > coordinators && !shortest.is_zero() { Some(shortest) } else { None }
+}
 
 /// The coordinators whose majority a worker believes.
 #[derive(Default, Serialize, Deserialize)]
@@ -86,8 +93,28 @@ impl Trusted {
         }
     }
 
+    /// The question that comes before the first dial. It costs every coordinator a handshake, so a newcomer waits with it if
+    /// most put it off and none answers. It is never left out: otherwise all are asked again, in a way that cannot be put off.
+    pub async fn ask_first(&mut self, node: &RunnerNode, session: &Session) {
+        while node.has_nothing_awaited() {
+            let pauses = Pauses::default();
+            self.ask_through(node, session, &node.https.able_to_wait(), &pauses).await;
+            let pauses = pauses.into_inner().unwrap();
+            if pauses.values().all(Duration::is_zero) {
+                return;
+            }
+            let Some(pause) = pause_of_most(&pauses, self.coordinators.len()) else { break };
+            node.wait_for_room(pause).await;
+        }
+        self.ask(node, session).await;
+    }
+
+    async fn ask(&mut self, node: &RunnerNode, session: &Session) {
+        self.ask_through(node, session, &node.https, &Pauses::default()).await;
+    }
+
     /// Takes the roster that most trusted coordinators have, and ends a session with any that it lacks.
-    pub async fn ask(&mut self, node: &RunnerNode, session: &Session) {
+    async fn ask_through(&mut self, node: &RunnerNode, session: &Session, https: &Client, pauses: &Pauses) {
         let Membership::Invited(invitation) = &node.membership else { return };
         let heard = node.roster();
         self.asked_about = ids(&heard);
@@ -98,7 +125,7 @@ impl Trusted {
             self.trust(&heard);
         }
         let is_grid_of_one = self.coordinators.len() == 1 && self.matches(&heard);
-        if !is_grid_of_one && let Some(agreed) = self.agreed_roster(node, invitation).await {
+        if !is_grid_of_one && let Some(agreed) = self.agreed_roster(node, invitation, https, pauses).await {
             self.trust(&agreed);
             session.send_if_modified(|session| session.take_if(|id| !self.has(*id)).is_some());
             // The roster of a session that goes on may be the newer one, in a change that is half installed.
@@ -111,10 +138,23 @@ impl Trusted {
     }
 
     /// The roster that most trusted coordinators have, not counting those that any answer revokes.
-    async fn agreed_roster(&mut self, node: &RunnerNode, invitation: &Invitation) -> Option<Roster> {
+    async fn agreed_roster(
+        &mut self,
+        node: &RunnerNode,
+        invitation: &Invitation,
+        https: &Client,
+        pauses: &Pauses,
+    ) -> Option<Roster> {
         let ask = async |peer: Peer| {
-            let call = node.https.call(&peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
-            let signed: Signed<Roster> = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
+            let call = https.call(&peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
+            let answer = tokio::time::timeout(ASK_PATIENCE, call).await.ok()?;
+            let pause = match answer {
+                Ok(_) => Duration::ZERO,
+                Err(Error::Later(pause)) => pause,
+                Err(_) => return None,
+            };
+            pauses.lock().unwrap().insert(peer.id, pause);
+            let signed: Signed<Roster> = answer.ok()?;
             signed.body.descends_from(invitation.grid_key).then_some((peer.id, signed.body))
         };
         // One that is silent may have moved. TLS proves its key, so any roster may tell us where to try next.
@@ -194,4 +234,27 @@ fn peers(roster: &Roster) -> impl Iterator<Item = &Peer> {
 
 fn ids(roster: &Roster) -> BTreeSet<NodeId> {
     peers(roster).map(|peer| peer.id).collect()
+}
+
+pub(crate) const ROSTER_BYTES_MAX: usize = 1 << 20;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pause(seconds: u8) -> (NodeId, Duration) {
+        (NodeId::from_bytes([seconds; 32]), Duration::from_secs(seconds.into()))
+    }
+
+    #[test]
+    fn two_full_coordinators_keep_no_newcomer_from_a_third_that_answers() {
+        assert_eq!(pause_of_most(&[pause(90), pause(70), pause(0)].into(), 3), None);
+    }
+
+    #[test]
+    fn only_most_coordinators_together_can_put_the_first_question_off() {
+        assert_eq!(pause_of_most(&[pause(90)].into(), 3), None);
+        assert_eq!(pause_of_most(&[pause(90), pause(70)].into(), 4), None);
+        assert_eq!(pause_of_most(&[pause(90), pause(70)].into(), 3), Some(Duration::from_secs(70)));
+    }
 }

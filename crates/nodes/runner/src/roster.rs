@@ -14,11 +14,13 @@ use assay_https::Client;
 use assay_liveness::BACKOFF_MAX;
 use assay_protocol::{Roster, coordinator_path};
 
-use crate::{Membership, replaced::Trusted};
+use crate::{
+    Membership,
+    replaced::{ROSTER_BYTES_MAX, Trusted},
+};
 
 const FILE: &str = "roster";
 const TRUSTED_FILE: &str = "trusted-coordinators";
-pub(crate) const ROSTER_BYTES_MAX: usize = 1 << 20;
 
 /// The files in which a worker keeps its roster, and the coordinators that it trusts.
 pub(crate) struct SavedRoster {

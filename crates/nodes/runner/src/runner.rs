@@ -7,6 +7,7 @@ use std::{
     time::Instant,
 };
 
+use assay_fetch::params::REPORT_INTERVAL_MIN;
 use assay_protocol::{Build, Incompatible, ProgramVersion, Report};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     FairCpu, JoinError, Limits, RunnerSetup, RunningAttempt, attempt_table::AttemptTable, links::PeerLinks,
-    node::RunnerNode, output_store::OutputStore, programs::ProgramCache, progress, roster::SavedRoster,
-    session, session_state::SessionState, transfer::MemoryPool,
+    node::RunnerNode, output_store::OutputStore, programs::ProgramCache, roster::SavedRoster, session,
+    session_state::SessionState, transfer::MemoryPool,
 };
 
 /// A running worker's or notary's data plane.
@@ -110,7 +111,7 @@ impl Runner {
         let (uplink_owner, served) = (node.clone(), node.clone());
         let tasks = [
             watched(&node, "uplink", async move { uplink_owner.peers.dispatch().await }),
-            watched(&node, "progress reports", progress::report(node.clone())),
+            watched(&node, "progress reports", report_progress(node.clone())),
             watched(&node, "unclaimed inputs", drop_unclaimed_inputs(node.clone())),
             watched(&node, "session", session::maintain(node.clone())),
             watched(&node, "serving", async move { served.role.serve(served.clone()).await }),
@@ -262,5 +263,28 @@ impl Drop for Runner {
         self.node.attempt_table.close();
         self.node.cpu.stop_compiling(|_| true);
         self.node.stopped.cancel();
+    }
+}
+
+/// After a message, the pause before the next is one shortest interval, plus one more for each this many bytes. A
+/// coordinator counts each kilobyte as a message, so reports then take at most 20 of the 50 messages a second that it
+/// allows a worker.
+const BYTES_PER_INTERVAL: usize = 2048;
+
+/// Sends one message whenever a report is due, with all that are nearly so.
+async fn report_progress(node: Arc<RunnerNode>) {
+    loop {
+        let (now, heartbeat) = (node.started.elapsed(), node.heartbeat());
+        match node.attempt_table.progress_due(heartbeat) {
+            None => node.attempt_table.progressed().await,
+            Some(due) if due > now => {
+                drop(tokio::time::timeout(due - now, node.attempt_table.progressed()).await)
+            }
+            Some(_) => {
+                let bytes = node.attempt_table.send_progress(now, heartbeat);
+                let intervals = 1.0 + bytes as f64 / BYTES_PER_INTERVAL as f64;
+                tokio::time::sleep(REPORT_INTERVAL_MIN.mul_f64(intervals)).await;
+            }
+        }
     }
 }

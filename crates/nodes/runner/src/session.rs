@@ -47,7 +47,7 @@ enum SessionError {
 pub async fn maintain(node: Arc<RunnerNode>) {
     let (session, mut trusted) = (Session::new(None), Trusted::load(&node));
     // Before the invitation is shown to anybody.
-    Box::pin(trusted.ask(&node, &session)).await;
+    Box::pin(trusted.ask_first(&node, &session)).await;
     let refusal = tokio::select! {
         biased;
         Err(refusal) = keep_session(&node, &session) => refusal,

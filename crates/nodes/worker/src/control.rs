@@ -5,7 +5,6 @@ use std::{
     fs::{self, File},
     io,
     process::{Child, Command, Stdio},
-    time::Duration,
 };
 
 use anyhow::{Context, bail};
@@ -13,16 +12,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     autostart,
-    daemon::{CLAIM_TRIES, TICK, today},
+    daemon::{CLAIM_TRIES, today},
     data_usage::DataUsage,
     folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
+    params::{ANSWER_TIMEOUT, TICK},
     report::{StatusReport, WorkerState},
     update::is_older,
 };
-
-/// A daemon answers once its self-test is done, which can take this long on a PC that is logging in.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts a daemon that outlives this process and its terminal, unless one is running. Returns its first report.
 pub async fn start(folder: &WorkerFolder) -> anyhow::Result<StatusReport> {

@@ -35,6 +35,7 @@ use crate::{
     grid_info::GridInfo,
     memory_limit::MemoryLimit,
     page::Page,
+    params::{RESTART_AFTER, RETRY_AFTER, TICK},
     progress_log::ProgressLog,
     report::{self, StatusReport, WorkerState},
     sensors::Sensors,
@@ -43,14 +44,8 @@ use crate::{
     update::Updater,
 };
 
-/// How often the daemon polls its folder, its sensors and its worker.
-pub const TICK: Duration = Duration::from_millis(250);
 /// For how many ticks a daemon that starts tries to get its folder.
 pub const CLAIM_TRIES: u32 = 4;
-/// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
-const RETRY_AFTER: Duration = Duration::from_secs(3600);
-/// The same, after a part of it has panicked.
-const RESTART_AFTER: Duration = Duration::from_secs(10);
 
 /// What the command line decides, apart from the worker's own [`Config`].
 pub struct DaemonOptions {

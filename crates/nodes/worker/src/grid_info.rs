@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use assay_dataflow::JobId;
@@ -16,13 +16,10 @@ use tokio::time::timeout;
 
 use crate::{
     folder::{StateFile, WorkerFolder},
+    params::{ASK_TIMEOUT, REFRESH_PERIOD},
     report::StatusReport,
 };
 
-/// How long somebody who asks for the status waits for a coordinator.
-pub const ASK_TIMEOUT: Duration = Duration::from_secs(3);
-/// How often an open page has the coordinators asked. With 25,000 pages open that is 830 questions a second.
-const REFRESH_PERIOD: Duration = Duration::from_secs(30);
 const NAMES_MAX: usize = 64;
 
 /// The last answers, and the means to ask again.

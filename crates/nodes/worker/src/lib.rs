@@ -19,6 +19,7 @@ mod grid_info;
 mod limits;
 mod memory_limit;
 mod page;
+mod params;
 mod progress_log;
 mod report;
 mod restart;

@@ -6,7 +6,7 @@
 mod api;
 mod guard;
 
-use std::{collections::VecDeque, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::Ipv4Addr, sync::Arc};
 
 use assay_api::web_page::{self, ConnectTo};
 use axum::{Extension, middleware};
@@ -24,16 +24,12 @@ use self::guard::{PageToken, TokenShown};
 use crate::{
     folder::{StateFile, WorkerFolder, save},
     grid_info::GridInfo,
+    params::{ACCEPT_RETRY, CONNECTION_TIME_MAX, EVICTION_PAUSE},
     report::StatusReport,
 };
 
 /// Any user of the PC can connect, and must not be able to use up the worker's descriptors or memory.
 const CONNECTIONS_MAX: usize = 64;
-/// A connection carries one request.
-const CONNECTION_TIME_MAX: Duration = Duration::from_secs(20);
-/// However fast others connect, a new connection so has 64 ms in which to show the token.
-const EVICTION_PAUSE: Duration = Duration::from_millis(1);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 const FILES: &[(&str, &str)] = &[
     ("/", include_str!("../web/index.html")),

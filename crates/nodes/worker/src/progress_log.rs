@@ -7,13 +7,10 @@ use std::{
 
 use assay_dataflow::JobId;
 
-use crate::report::{self, ActiveJob, StatusReport, WorkerState};
-
-const TERMINAL_PERIOD: Duration = Duration::from_secs(10);
-/// Nobody watches a log file, and this adds under a megabyte a month to it.
-const LOG_FILE_PERIOD: Duration = Duration::from_secs(600);
-/// After this long without a coordinator, a new volunteer is told what may be wrong.
-const JOIN_ADVICE_AFTER: Duration = Duration::from_secs(10);
+use crate::{
+    params::{JOIN_ADVICE_AFTER, LOG_FILE_PERIOD, TERMINAL_PERIOD},
+    report::{self, ActiveJob, StatusReport, WorkerState},
+};
 
 /// Remembers what has been said, so that little is repeated.
 pub struct ProgressLog {

@@ -7,16 +7,13 @@ mod cpu;
 #[cfg_attr(target_os = "linux", path = "sensors/power_linux.rs")]
 mod power;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use self::cpu::CpuMeter;
-use crate::settings::Settings;
-
-const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
-/// A program that is only starting up should not pause the worker...
-const BUSY_AFTER: Duration = Duration::from_secs(5);
-/// ...and a lull in a game or a build should not resume it.
-const IDLE_AFTER: Duration = Duration::from_secs(30);
+use crate::{
+    params::{BUSY_AFTER, IDLE_AFTER, SAMPLE_PERIOD},
+    settings::Settings,
+};
 
 /// The latest readings.
 #[derive(Default)]

@@ -18,13 +18,13 @@ use assay_protocol::Invitation;
 use assay_runner::{Limits, Membership, Peers, Runner, RunnerSetup, RunnerStatus};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{KnownAnswer, Rate, SelfTestError, folder::WorkerFolder, settings::Settings};
+use crate::{
+    KnownAnswer, Rate, SelfTestError,
+    folder::WorkerFolder,
+    params::{LIMITED_WINDOW, OFFLINE_TIMEOUT},
+    settings::Settings,
+};
 
-/// With no coordinator to hand over to, a leaving worker waits only this long for one.
-const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A sender may fill a window as fast as it likes. So under a download limit, a window holds only what the limit allows in
-/// this time.
-const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// A socket that has this much to send takes no more.
 const UNSENT_BYTES_MAX: u32 = 4 << 10;
@@ -158,6 +158,14 @@ impl Worker {
             receive_window_bytes,
             unsent_bytes_max: Some(UNSENT_BYTES_MAX),
             ..ClientOptions::default()
+        };
+        #[cfg(feature = "lab")]
+        let options = match config.fault_hooks.clone() {
+            Some(hooks) => ClientOptions {
+                prepare_socket: Some(Arc::new(move |it| hooks.prepare_socket(it))),
+                ..options
+            },
+            None => options,
         };
         let https = Client::new(&key, options);
         let up = network.up;

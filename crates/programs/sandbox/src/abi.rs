@@ -24,7 +24,7 @@ use std::{ops::Range, sync::Arc};
 use assay_commitment::Piece;
 use assay_program::Fault;
 use wasmparser::ValType::{self, I32, I64};
-use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
+use wasmtime::{Caller, Engine, Linker, Memory, Result, Trap};
 
 use crate::{
     accounts::TallyAccounts,
@@ -32,9 +32,9 @@ use crate::{
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     log::{GuestLog, MESSAGE_BYTES_MAX, printable},
     memory::GuestMemoryLimit,
+    process::Process,
     samples::SampleTable,
     streams::{Inputs, Outputs},
-    wasi::{self, Process},
 };
 
 pub const MODULE: &str = "assay";
@@ -136,8 +136,8 @@ impl GuestRole {
     }
 }
 
-/// Defines all that `module` can import.
-pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
+/// Defines all that a module can import from [`MODULE`].
+pub fn linker(engine: &Engine) -> Result<Linker<HostState>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(MODULE, "read", read)?;
     linker.func_wrap(MODULE, "unread", unread)?;
@@ -155,7 +155,6 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     linker.func_wrap(MODULE, "random", random)?;
     linker.func_wrap(MODULE, "add_products", add_products)?;
     linker.func_wrap(MODULE, STACK_MARK.name, stack_mark)?;
-    wasi::link(&mut linker, module)?;
     Ok(linker)
 }
 

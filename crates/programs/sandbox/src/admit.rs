@@ -15,7 +15,15 @@ use wasmparser::{
     types::{EntityType, TypesRef},
 };
 
-use crate::{abi, fault::rejected, floats, params::EntryPoint, rewrite, wasi};
+use crate::{
+    abi,
+    compiling_cost::{MODULE_BYTES_MAX, size_in_mib},
+    fault::rejected,
+    floats,
+    params::{EntryPoint, START},
+    rewrite::{self, Counts},
+    wasi,
+};
 
 /// The WebAssembly features that a module may use: what today's C and Rust compilers emit, which is the standard set
 /// called Lime1, with bulk memory and SIMD. Without reference types no table can grow. Without tail calls or exceptions
@@ -39,7 +47,6 @@ pub enum Rules {
 
 // Compiling burns no fuel, so these bound what it can cost a volunteer. Some limits grow with the module, and its stage
 // then declares the cost: see `cost_to_compile`.
-pub const MODULE_BYTES_MAX: u64 = 64 << 20;
 /// Even an empty function takes 6 kB of memory to compile.
 const FUNCTIONS_PER_MIB: u32 = 8192;
 /// The compiler's work on a function grows as its basic blocks times the values that are live across them. This bounds the
@@ -51,8 +58,6 @@ const FUNCTION_COMPLEXITY_PER_MIB: u64 = 1 << 23;
 const FLOAT_COMPLEXITY: u64 = 128;
 /// A byte of a function can take the compiler 3 kB. The least limit is that of 4 MiB.
 const FUNCTION_BYTES_PER_MIB: usize = 16 << 10;
-const COMPILING_SECONDS_PER_MIB: u64 = 30;
-const COMPILING_BYTES_PER_MIB: u64 = 64 << 20;
 /// One short instruction can push a whole signature's worth of values.
 const SIGNATURE_VALUES_MAX: usize = 64;
 const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
@@ -67,24 +72,6 @@ pub struct Admitted<'a> {
     pub exports: Exports,
 }
 
-/// How many of each a module has. What `rewrite` adds is numbered from there.
-#[derive(Clone, Copy)]
-pub struct Counts {
-    pub functions: u32,
-    pub types: u32,
-    pub globals: u32,
-}
-
-impl Counts {
-    pub fn of(types: TypesRef) -> Self {
-        Self {
-            functions: types.function_count(),
-            types: types.core_type_count_in_module(),
-            globals: types.global_count(),
-        }
-    }
-}
-
 /// The functions of a module that a stage could call, and the memory that it starts with.
 #[derive(Clone)]
 pub struct Exports {
@@ -94,25 +81,6 @@ pub struct Exports {
     /// Whether it expects a host to call `_initialize` first, which this one never does.
     pub is_reactor: bool,
     initial_memory_bytes: u64,
-}
-
-/// What compiling a module can take, beyond what every worker allows for.
-pub struct CompilingCost {
-    pub seconds: u64,
-    pub memory_bytes: u64,
-}
-
-/// A module of up to one MiB is compiled for free.
-pub fn cost_to_compile(module_bytes: u64) -> CompilingCost {
-    let mib = match size_in_mib(module_bytes) {
-        1 => 0,
-        mib => u64::from(mib),
-    };
-    CompilingCost { seconds: mib * COMPILING_SECONDS_PER_MIB, memory_bytes: mib * COMPILING_BYTES_PER_MIB }
-}
-
-fn size_in_mib(module_bytes: u64) -> u32 {
-    module_bytes.clamp(1, MODULE_BYTES_MAX).div_ceil(1 << 20) as u32
 }
 
 /// Reads a module, unless it is too large to be admitted.
@@ -296,7 +264,7 @@ impl Exports {
                 }
                 EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
                 _ if name == "_initialize" => is_reactor = true,
-                _ if name == wasi::START => is_command = has_signature(types, entity, &[], &[]),
+                _ if name == START => is_command = has_signature(types, entity, &[], &[]),
                 _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
                     kernels.insert(name.into());
                 }
@@ -308,7 +276,7 @@ impl Exports {
     }
 
     pub fn check(&self, entry: &EntryPoint) -> Result<(), String> {
-        if entry.function == wasi::START {
+        if entry.function == START {
             if !self.is_command {
                 return Err(
                     "is not a WASI command, since it exports no _start(); build it with sdk/wasi/cc".into()

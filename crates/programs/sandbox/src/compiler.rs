@@ -16,15 +16,16 @@ use std::{
 
 use assay_commitment::{Piece, PieceRef};
 use assay_program::{Fault, Preemptor, TooLargeToCompile};
-use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
+use wasmtime::{Config, Engine, InstancePre, Linker, Module, WasmFeatures};
 
 pub use self::heap::CountingAllocator;
 use self::stop::Checkpoints;
 use crate::{
     abi::{self, HostState},
     admit::{self, Exports, Rules},
+    compiling_cost::{MODULE_BYTES_MAX, cost_to_compile},
     fault::{local, rejected},
-    rewrite,
+    rewrite, wasi,
 };
 
 /// Stack for the host's own frames, below and above the module's.
@@ -32,7 +33,7 @@ const HOST_STACK_BYTES: usize = 2 << 20;
 /// Every kernel and seal of the longest pipeline.
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 /// The largest kernel and its seal. Compiled, they take a few times as much.
-const CACHED_BYTES_MAX: u64 = 2 * admit::MODULE_BYTES_MAX;
+const CACHED_BYTES_MAX: u64 = 2 * MODULE_BYTES_MAX;
 /// What any compilation may take, besides the cost that its stage declares. It is as much as a seal may have.
 const COMPILING_BYTES_ALLOWED: u64 = 256 << 20;
 /// How often a task that waits for another's compilation looks whether that has ended, or it is to stop.
@@ -78,8 +79,7 @@ impl Compiler {
         preemptor: Option<&Arc<dyn Preemptor>>,
     ) -> Result<Arc<CompiledModule>, Fault> {
         self.once((module.name(), rules), preemptor, |engine| {
-            let bytes_max =
-                COMPILING_BYTES_ALLOWED + admit::cost_to_compile(module.name().bytes).memory_bytes;
+            let bytes_max = COMPILING_BYTES_ALLOWED + cost_to_compile(module.name().bytes).memory_bytes;
             Checkpoints::new(preemptor.cloned(), bytes_max).run(|| compile(engine, module, rules))
         })
     }
@@ -160,9 +160,15 @@ fn compile(engine: &Engine, module: &Piece, rules: Rules) -> Result<CompiledModu
     let module =
         Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.counts).map_err(local)?)
             .map_err(local)?;
-    let code =
-        abi::linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
+    let code = linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
     Ok(CompiledModule { code, exports: admitted.exports })
+}
+
+/// Defines all that `module` can import.
+fn linker(engine: &Engine, module: &Module) -> wasmtime::Result<Linker<HostState>> {
+    let mut linker = abi::linker(engine)?;
+    wasi::link(&mut linker, module)?;
+    Ok(linker)
 }
 
 #[cfg(test)]

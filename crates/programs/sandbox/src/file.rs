@@ -19,6 +19,7 @@ use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
+    compiling_cost::MODULE_BYTES_MAX,
     params::{
         CommandLine, EntryPoint, FUEL_PER_SECOND, InputSettings, KernelParams, RecordSplit, SandboxParams,
         SealCode, SealKind,
@@ -481,7 +482,7 @@ impl PipelineParser<'_> {
 fn read_module(path: &Path) -> Result<Vec<u8>, String> {
     let mut wasm = Vec::new();
     fs::File::open(path)
-        .and_then(|file| file.take(admit::MODULE_BYTES_MAX + 1).read_to_end(&mut wasm))
+        .and_then(|file| file.take(MODULE_BYTES_MAX + 1).read_to_end(&mut wasm))
         .map_err(|error| format!("{error}; build it first"))?;
     Ok(wasm)
 }

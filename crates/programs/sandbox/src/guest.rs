@@ -20,10 +20,10 @@ use crate::{
     compiler::CompiledModule,
     fault::{OUT_OF_FUEL, ended, local, rejected},
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
-    params::in_seconds,
+    params::{START, in_seconds},
     rewrite,
     streams::{Inputs, OutputBatch},
-    wasi::{self, Exit},
+    wasi::Exit,
 };
 
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
@@ -75,7 +75,7 @@ impl Guest<'_> {
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
         store.fuel_async_yield_interval(Some(FUEL_BETWEEN_CHECKS)).map_err(local)?;
         store.set_fuel(self.fuel).map_err(local)?;
-        let outcome = if self.function == wasi::START {
+        let outcome = if self.function == START {
             let start = instance.get_typed_func(&mut store, self.function).map_err(local)?;
             drive(start.call_async(&mut store, ()), &interrupts)?
         } else {

@@ -6,7 +6,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Budget, Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
-use crate::{admit, wasi};
+use crate::compiling_cost::cost_to_compile;
 
 /// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
@@ -258,7 +258,7 @@ impl InputSettings {
 impl KernelParams {
     /// What the stage must declare to the rest of the grid.
     pub fn budget(&self, attachments: &[PieceRef], version: u32) -> Budget {
-        let compiling = |module: usize| admit::cost_to_compile(attachments[module].bytes);
+        let compiling = |module: usize| cost_to_compile(attachments[module].bytes);
         let in_seconds = |fuel: u64, compiling_seconds| {
             fuel.div_ceil(FUEL_PER_SECOND).saturating_add(compiling_seconds).try_into().unwrap_or(u32::MAX)
         };
@@ -279,7 +279,7 @@ impl KernelParams {
     }
 
     pub fn entry(&self) -> EntryPoint {
-        let function = if self.command.is_some() { wasi::START } else { &self.function };
+        let function = if self.command.is_some() { START } else { &self.function };
         EntryPoint { module: self.module, function: function.into(), memory_bytes: self.memory_bytes }
     }
 
@@ -341,3 +341,6 @@ impl KernelParams {
 pub fn in_seconds(fuel: u64) -> f64 {
     fuel as f64 / FUEL_PER_SECOND as f64
 }
+
+/// The function of a command that is called.
+pub const START: &str = "_start";

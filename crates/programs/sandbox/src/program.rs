@@ -23,11 +23,11 @@ use crate::{
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
-    params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, SandboxParams, VERSION},
+    params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, START, SandboxParams, VERSION},
+    process::Process,
     samples::{LABEL_BYTES, SampleTable},
     shares::cut_share,
     streams::{Inputs, Outputs, Tail, total_bytes},
-    wasi::{self, Process},
 };
 
 const BATCHES_QUEUED_MAX: usize = 4;
@@ -214,7 +214,7 @@ impl LoadedPipeline {
         machine_bytes: usize,
     ) -> Result<HostState, Fault> {
         let kernel = self.kernel(task.stage);
-        let command = kernel.command.as_ref().filter(|_| entry.function == wasi::START);
+        let command = kernel.command.as_ref().filter(|_| entry.function == START);
         let name = if command.is_some() { &kernel.function } else { &entry.function };
         let samples = self.samples()?;
         // A seal reads the task's output as further inputs, which have no labels.

@@ -16,12 +16,11 @@ use wasm_encoder::{
 };
 use wasmparser::{
     CodeSectionReader, CustomSectionReader, ExportSectionReader, FunctionBody, FunctionSectionReader,
-    GlobalSectionReader, ImportSectionReader, Operator, Parser, TypeSectionReader,
+    GlobalSectionReader, ImportSectionReader, Operator, Parser, TypeSectionReader, types::TypesRef,
 };
 
 use crate::{
     abi,
-    admit::Counts,
     floats::{self, FloatFunctions},
 };
 
@@ -174,5 +173,23 @@ impl Reencode for Rewriter {
     /// Validation does not look inside custom sections, so nothing after it may either.
     fn parse_custom_section(&mut self, _: &mut Module, _: CustomSectionReader) -> Rewritten {
         Ok(())
+    }
+}
+
+/// How many of each a module has. What `rewrite` adds is numbered from there.
+#[derive(Clone, Copy)]
+pub struct Counts {
+    pub functions: u32,
+    pub types: u32,
+    pub globals: u32,
+}
+
+impl Counts {
+    pub fn of(types: TypesRef) -> Self {
+        Self {
+            functions: types.function_count(),
+            types: types.core_type_count_in_module(),
+            globals: types.global_count(),
+        }
     }
 }

@@ -6,25 +6,19 @@
 //!
 //! The layouts and numbers are those of `wasi_snapshot_preview1`. Calls are priced as those of [`abi`] are.
 
-mod files;
-mod rewrites;
-
 use std::array;
 
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Linker, Module, Trap, Val};
 
-pub use self::files::Process;
-use self::files::{Descriptor, Source};
 use crate::{
     abi::{self, BYTE_FUEL, HASHED_BYTE_FUEL, HostState},
     fault::rejected,
     log::printable,
+    process::{Descriptor, Errno, Process, Source, is_output_file},
 };
 
 pub const MODULE: &str = "wasi_snapshot_preview1";
-/// The function of a command that is called.
-pub const START: &str = "_start";
 /// The one call that has no result.
 const EXIT: &str = "proc_exit";
 
@@ -80,20 +74,6 @@ const UNKNOWN_TYPE: u8 = 0;
 const DIRECTORY: u8 = 3;
 const REGULAR_FILE: u8 = 4;
 const PATH_BYTES_MAX: u64 = 4096;
-
-/// A call's failure, which the program sees and may get over.
-#[derive(Clone, Copy)]
-pub enum Errno {
-    BadDescriptor = 8,
-    Exists = 20,
-    Invalid = 28,
-    TooManyOpenFiles = 33,
-    NameTooLong = 37,
-    NoSuchFile = 44,
-    NotSupported = 52,
-    ReadOnly = 69,
-    CannotSeek = 70,
-}
 
 /// The program has ended itself, with this status.
 #[derive(Debug, thiserror::Error)]
@@ -323,7 +303,7 @@ fn change_output(caller: &mut Caller<HostState>, call: &str, arguments: Argument
             let path =
                 span(memory(caller), second, third).ok().and_then(|path| String::from_utf8(path.into()).ok());
             let host = caller.data();
-            path.filter(|path| files::is_output_file(path))
+            path.filter(|path| is_output_file(path))
                 .and_then(|path| host.process.find(&path, host.output_count))
         }
         _ => None,
@@ -459,7 +439,7 @@ fn output_file(
     bytes: u64,
 ) -> Result<Option<u32>, Failure> {
     let Source::Output(output) = source else { return Ok(None) };
-    let is_file = str::from_utf8(span(memory(caller), at, bytes)?).is_ok_and(files::is_output_file);
+    let is_file = str::from_utf8(span(memory(caller), at, bytes)?).is_ok_and(is_output_file);
     Ok((is_file && !caller.data().process.rewrites.are_ignored).then_some(output))
 }
 

@@ -59,7 +59,9 @@ const SHUFFLE_OVER_TABLES: u64 = 3;
 const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// The most graph tasks that share a seal. They run on their reducer's worker, and one lie can have a notary run them all.
-const JOINT_GRAPH_TASKS_MAX: u32 = 512;
+const JOINT_GRAPH_TASKS_MAX: u32 = 1_024;
+// Beyond that each shard needs a seal of its own, which is many times slower. So only widths that a user chose may get there.
+const _: () = assert!(GRAPH_TASKS_MAX <= (PIPE_REDUCERS * JOINT_GRAPH_TASKS_MAX) as u64);
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 

@@ -51,11 +51,13 @@ pub struct LiarTrial {
     pub lies: Vec<LoggedLie>,
     /// How many jobs it took to get one with a lie in it, that one included.
     pub jobs_run: usize,
+    /// False if nobody may ever ask these liars for anything. Such a trial runs one job.
+    expects_lie: bool,
 }
 
 impl LiarTrial {
     /// Runs jobs on a new cluster until a lie is told in one. A broken promise is an error.
-    fn run(assay: &Assay, spec: &Spec, kind: LiarKind) -> Result<Self> {
+    fn run(assay: &Assay, spec: &Spec, kind: LiarKind, expects_lie: bool) -> Result<Self> {
         let cluster = Cluster::start(assay, spec)?;
         let reads = cluster.dir().join("reads.fq");
         assay.reads(BASES, "genome", spec.seed, &reads)?;
@@ -73,8 +75,8 @@ impl LiarTrial {
 
             let counts = |lie: &LoggedLie| lie.job == job && lie.signed == kind.is_provable();
             let lies: Vec<_> = cluster.lies()?.into_iter().filter(counts).collect();
-            if !lies.is_empty() || jobs_run == JOBS_PER_TRIAL_MAX {
-                return Ok(Self { status, lies, jobs_run });
+            if !lies.is_empty() || !expects_lie || jobs_run == JOBS_PER_TRIAL_MAX {
+                return Ok(Self { status, lies, jobs_run, expects_lie });
             }
         }
     }
@@ -84,13 +86,21 @@ impl LiarTrial {
     pub fn of(assay: &Assay, liar: &Liar, seed: u64) -> Result<Self> {
         let stage = liar.stage.as_deref().unwrap_or_default();
         let count = if stage == "summarize" { 3 } else { 1 + seed as usize % 2 };
+        // Only an auditor is sure to read a table from another PC. These liars take turns at rate 0, the default and rate 1.
+        let needs_auditor =
+            stage == "shuffle" && matches!(liar.kind, LiarKind::Withhold | LiarKind::Slow | LiarKind::Stall);
+        let expects_lie = !needs_auditor || seed % 3 == 2;
         let liar_flags = match liar.kind {
             LiarKind::Voucher => format!("--liars {liar}=3,always@{stage}=2 --audit-rate 1"),
             LiarKind::Lazy | LiarKind::Accuser => format!("--liars {liar}={count} --audit-rate 1"),
+            _ if needs_auditor && expects_lie => {
+                format!("--liars {liar}={count} --audit-rate 1")
+            }
             _ if seed.is_multiple_of(3) => format!("--liars {liar}={count} --audit-rate 0"),
             _ => format!("--liars {liar}={count}"),
         };
-        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {liar_flags}").parse()?, liar.kind)
+        let spec = format!("--workers {WORKERS} --seed {seed} {liar_flags}").parse()?;
+        Self::run(assay, &spec, liar.kind, expects_lie)
     }
 }
 
@@ -117,9 +127,9 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     let keep_trying = || {
         while pause(Duration::ZERO).is_ok() && !summary.lock().unwrap().is_enough(args.jobs, liars.len()) {
             let number = trials.fetch_add(1, Relaxed);
-            let (liar, seed) = (&liars[number as usize % liars.len()], args.seed.wrapping_add(number));
-            // The seed modulo 2 and 3 varies a trial. Without this offset, each liar could get the same variant every time.
-            let seed = seed.wrapping_add(number / liars.len() as u64 * 1_000_003);
+            let (pass, index) = (number / liars.len() as u64, number % liars.len() as u64);
+            // The seed modulo 2 and 3 varies a trial. Neither divides this step, so each liar gets every variant in turn.
+            let (liar, seed) = (&liars[index as usize], args.seed.wrapping_add(index + pass * 1_000_003));
             if !summary.lock().unwrap().never_lied.contains(&liar.to_string()) {
                 let trial = LiarTrial::of(assay, liar, seed);
                 summary.lock().unwrap().add(liar, seed, trial);
@@ -152,11 +162,13 @@ impl CampaignSummary {
                 eprintln!("VIOLATION {liar}, seed {seed}: {error:#}");
                 self.violations.push(format!("{liar}, seed {seed}: {error:#}"));
             }
-            Ok(LiarTrial { lies, jobs_run, .. }) if lies.is_empty() => {
+            Ok(LiarTrial { lies, jobs_run, expects_lie, .. }) if lies.is_empty() => {
                 self.jobs_without_a_lie += jobs_run;
-                self.never_lied.insert(liar.to_string());
+                if expects_lie {
+                    self.never_lied.insert(liar.to_string());
+                }
             }
-            Ok(LiarTrial { status, lies, jobs_run }) => {
+            Ok(LiarTrial { status, lies, jobs_run, .. }) => {
                 self.jobs += 1;
                 self.jobs_without_a_lie += jobs_run - 1;
                 self.lies += lies.len();

@@ -2,10 +2,6 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::de::DeserializeOwned;
-
-use crate::trace;
-
 /// The definition that lists the types with which messages or files begin.
 pub(crate) const ROOTS: &str = "roots";
 
@@ -29,13 +25,6 @@ pub(crate) struct Member {
 }
 
 impl Schema {
-    /// Adds a type with which a message or a file begins. Roots are matched by `name`, so it must never change.
-    pub fn with<T: DeserializeOwned>(mut self, name: &str) -> Self {
-        let shape = trace::shape_of::<T>(&mut self);
-        self.0.entry(ROOTS.into()).or_default().members.push(Member { name: name.into(), shape });
-        self
-    }
-
     /// Reads what [`Display`](fmt::Display) wrote.
     pub(crate) fn parse(text: &str) -> Self {
         let member = |line: &str| {

@@ -11,7 +11,7 @@ use serde::de::{
     value::{Error, U32Deserializer},
 };
 
-use crate::schema::{Definition, Member, Schema};
+use crate::schema::{Definition, Member, ROOTS, Schema};
 
 /// Far more than the product of the sizes of any nest of enums that we have.
 const PASSES_MAX: usize = 1_000_000;
@@ -256,5 +256,14 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, '_> {
 
     fn struct_variant<V: Visitor<'de>>(self, fields: &'static [&str], visitor: V) -> Result<V::Value, Error> {
         self.tracer.define_struct(self.name, fields, visitor)
+    }
+}
+
+impl Schema {
+    /// Adds a type with which a message or a file begins. Roots are matched by `name`, so it must never change.
+    pub fn with<T: DeserializeOwned>(mut self, name: &str) -> Self {
+        let shape = shape_of::<T>(&mut self);
+        self.0.entry(ROOTS.into()).or_default().members.push(Member { name: name.into(), shape });
+        self
     }
 }

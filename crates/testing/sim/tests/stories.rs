@@ -8,13 +8,19 @@ use std::{
 use assay_dataflow::{Edge, JobId, ProofMethod, TaskId};
 use assay_ledger::{CaughtBy, Ending};
 use assay_protocol::{AttemptId, AttemptKind, FailureKind, FetchCapability, Report};
-use assay_sim::{Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+use assay_sim::{
+    Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, WireOverhead, profile::tidewater_job,
+};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
 const CAPABILITY_LIFETIME: Duration = Duration::from_secs(FetchCapability::LIFETIME_SECONDS);
 
 fn grid(seed: u64, honest: usize) -> Sim {
-    let mut grid = Sim::new(seed, Timing::default());
+    grid_with(Timing::default(), seed, honest)
+}
+
+fn grid_with(timing: Timing, seed: u64, honest: usize) -> Sim {
+    let mut grid = Sim::new(seed, timing);
     (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
     (0..honest).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid
@@ -418,6 +424,31 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
     };
     let (tiny_pieces, large_pieces) = (workers_used(2e7), workers_used(1e11));
     assert!(tiny_pieces < 60 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
+}
+
+/// Once a mapper has lied, all are audited, by workers from the whole fleet.
+#[test]
+fn auditors_do_not_spread_a_small_shuffle_when_holders_leave_or_the_leader_changes() {
+    let dials = |leavers, fails_over| {
+        let mut grid =
+            grid_with(Timing { wire: Some(WireOverhead::MEASURED), ..Timing::default() }, 14, 1000);
+        grid.step();
+        let job = grid.submit(tidewater_job(2e7, 300, 300, 300).with_audit_rate(1.0));
+        let audited = |grid: &Sim| grid.job(job).tasks().filter(|(_, task)| task.signers.len() > 1).count();
+        assert!(grid.run_until(LONG_ENOUGH, |grid| audited(grid) >= 150));
+        let holders = grid.workers().into_iter().filter(|&who| grid.inventory(who).holding.len() > 4);
+        for who in Vec::from_iter(holders.take(leavers)) {
+            grid.kill(who, true);
+        }
+        if fails_over {
+            grid.fail_over();
+        }
+        finish(&mut grid, job);
+        assert!(grid.is_right(job));
+        grid.totals().dials
+    };
+    let [calm, left, failed_over] = [dials(0, false), dials(12, false), dials(0, true)];
+    assert!(left.max(failed_over) < calm * 5 / 4, "{calm}, {left} and {failed_over}");
 }
 
 /// One mapper lies, in a job with 640 reducers. Returns how it was caught, and how many reducers were redone.

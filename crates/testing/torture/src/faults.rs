@@ -29,8 +29,9 @@ use crate::{
     clients::{Clients, JobOrder},
     grid::GridClient,
     lab::Node,
-    network::{DropRule, Network, PacketFilter, Tag},
+    network::{DropRule, Network, PacketFilter},
     record::{RecordedEvent, Time},
+    sockets::Tag,
 };
 
 /// The fault injector. It owns the processes of all nodes.

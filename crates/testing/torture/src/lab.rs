@@ -22,7 +22,8 @@ use walkdir::WalkDir;
 use crate::{
     disk::LoopDisk,
     grid::{assay, output},
-    network::{Member, Network, Tag},
+    network::{Member, Network},
+    sockets::Tag,
 };
 
 /// The room on a small disk before it is filled, and the file that fills it.

@@ -25,7 +25,7 @@ use tokio::process::Command;
 
 use crate::{
     grid::output,
-    sockets::{Port, Sockets},
+    sockets::{Port, Sockets, Tag},
 };
 
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
@@ -56,8 +56,6 @@ pub struct Member {
     /// Its latest process.
     pub pid: Rc<Cell<Option<u32>>>,
 }
-
-pub type Tag = u32;
 
 /// Drops `percent` of the packets from some nodes to others. No nodes means all that the other side does not name.
 #[derive(Clone)]

@@ -4,8 +4,6 @@ use std::{collections::BTreeMap, fs};
 
 use anyhow::Result;
 
-use crate::network::Tag;
-
 const ESTABLISHED: &str = "01";
 const LISTENING: &str = "0A";
 
@@ -75,3 +73,5 @@ impl Socket {
         Some(Self { owner, port: Port { protocol, number: port(columns[1])? }, peer })
     }
 }
+
+pub type Tag = u32;

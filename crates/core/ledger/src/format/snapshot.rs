@@ -21,9 +21,9 @@ use crate::{
     dataset::{Contents, Dataset, DatasetId},
     deletion::{Statuses, Tombstones},
     format_3_pause::Setbacks,
-    intake::OpenUpload,
     job::Earned,
     load::Load,
+    open_upload::OpenUpload,
     order::Edits,
 };
 

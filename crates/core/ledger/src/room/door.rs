@@ -7,7 +7,7 @@ use super::{Footprint, claim, outputs_in_whole_blocks, working_bytes};
 use crate::{
     Job, Ledger, Outcome, Refusal,
     dataset::{Dataset, DatasetId},
-    intake::OpenUpload,
+    open_upload::OpenUpload,
 };
 
 /// The most parts and attachments that one upload may store. It leaves room for all that a job may have.

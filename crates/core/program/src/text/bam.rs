@@ -8,7 +8,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
-use super::decode::{Damaged, Text};
+use super::decoded::{Damaged, Text};
 
 pub const MAGIC: &[u8] = b"BAM\x01";
 /// The longest reads have a few million bases.

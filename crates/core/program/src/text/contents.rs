@@ -9,7 +9,8 @@ use std::{
 };
 
 use super::{
-    decode::{Compression, Damaged, End, MAGIC_BYTES_MAX, Text, decode, decode_file, verbatim},
+    decode::{Compression, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
+    decoded::{Damaged, Text},
     decoder_slots::{DecoderSlot, DecoderSlots},
     read_ahead::ReadAhead,
     split::{Position, Windows},

@@ -10,13 +10,16 @@ mod source;
 mod streams;
 
 use std::{
-    io::{self, BufRead, BufReader, Cursor, ErrorKind, Read},
+    io::{self, BufReader, Cursor, Read},
     ops::Range,
 };
 
 pub use self::compression::Compression;
 use self::{gzip::Gzip, source::Source, streams::Streams};
-use super::bam;
+use super::{
+    bam,
+    decoded::{Damaged, Text},
+};
 use crate::InputFile;
 
 /// Text is parsed while it is still in the processor's second cache.
@@ -49,19 +52,6 @@ pub enum End {
     OfFile,
     /// At a block in the middle of a bgzip file.
     OfSlice,
-}
-
-pub type Text = Box<dyn BufRead + Send>;
-
-/// The cause of an error that lies in a file's bytes, so that reading it again will not help.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Damaged(pub String);
-
-impl From<Damaged> for io::Error {
-    fn from(damaged: Damaged) -> Self {
-        Self::new(ErrorKind::InvalidData, damaged)
-    }
 }
 
 /// The contents of a whole file. A BAM file is converted to FASTQ.

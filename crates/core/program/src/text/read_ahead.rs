@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use super::decode::{BUFFER_BYTES, Text};
+use super::{decode::BUFFER_BYTES, decoded::Text};
 
 /// Enough to ride out a pause of a few milliseconds on either side.
 const BUFFERS_AHEAD: usize = 8;

@@ -14,13 +14,14 @@ use std::{
 
 use super::{
     SequenceFormat,
-    decode::{Damaged, End, Text, decode},
+    bgzip::{BLOCK_HEADER_BYTES, is_block_header},
+    decode::{End, decode},
+    decoded::{Damaged, Text},
 };
 use crate::InputFile;
 
 /// A bgzip block has at most this many bytes, before and after it is inflated.
 const BLOCK_BYTES_MAX: u64 = 64 << 10;
-pub const BLOCK_HEADER_BYTES: usize = 16;
 const WINDOW_BYTES_MIN: u64 = 32 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 
@@ -82,10 +83,6 @@ impl Layout {
 /// Damage is left to be reported by the slice that reads through it, which knows the line.
 fn unless_damaged<T>(found: io::Result<Option<T>>) -> io::Result<Option<T>> {
     found.or_else(|error| error.downcast::<Damaged>().map(|_| None))
-}
-
-pub fn is_block_header(bytes: &[u8]) -> bool {
-    matches!(bytes, [0x1f, 0x8b, 8, 4, _, _, _, _, _, _, 6, 0, b'B', b'C', 2, 0, ..])
 }
 
 struct LineShape {

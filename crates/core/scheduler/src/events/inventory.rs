@@ -149,7 +149,9 @@ fn note_claim(state: &mut State, job: &Job, task: TaskId, worker: NodeId) {
     soft.held_since = now;
     soft.absence.end(now, patience, unnoticed);
     soft.strangers_believed += u8::from(!claims::is_signer(job, task, worker));
-    if job.feeds_a_shuffle(task.stage) {
+    // An auditor holds the output too, but was drawn from the whole fleet, and is not one of the shuffle's workers.
+    let is_producer = job.task(task).signers.first().is_some_and(|it| it.commitment.signer == worker);
+    if job.feeds_a_shuffle(task.stage) && is_producer {
         *state.stage_mut(job.id, task.stage).given.entry(worker).or_default() += 1;
     }
 }

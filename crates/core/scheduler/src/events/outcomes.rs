@@ -56,7 +56,10 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             ledger.running_job(job).into_iter().for_each(|job| laps::note_outcome(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
-            state.fleet.update(runner, |runner| runner.uplink.add_unsent(made));
+            state.fleet.update(runner, |runner| {
+                runner.uplink.add_unsent(made);
+                runner.is_stalling = false;
+            });
             // An output that is lost again and again ends up on a notary.
             if kind == AttemptKind::Restore {
                 state.count_failure(job, task, runner);
@@ -101,12 +104,7 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     }
     let since = attempt.fetched.or_else(|| redo::attempts::unhindered_since(state, job, attempt));
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
-    let bytes = job
-        .task(task)
-        .output
-        .as_ref()
-        .filter(|_| attempt.kind != AttemptKind::Audit)
-        .map(|output| output.bytes);
+    let output = job.task(task).output.as_ref().filter(|_| attempt.kind != AttemptKind::Audit);
     let (started, account) = (attempt.started, attempt.account);
     if let Some(reducers) = job.pipeline.shuffled_to(task.stage) {
         let pieces = attempt.large_pieces.clone();
@@ -119,11 +117,19 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     if estimate::size_factor(state, job, task) > 1 {
         return;
     }
-    let stage = state.stage_mut(job.id, task.stage);
+    let (now, stage) = (state.now, state.stage_mut(job.id, task.stage));
+    stage.last_finished = Some(now);
     stage.finishers_started.push(account, started);
     stage.run_time.push(account, took);
     stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));
-    bytes.into_iter().for_each(|bytes| stage.output_bytes.push(account, bytes));
+    // A notary's run may have written witnesses that no worker's has.
+    let is_usual = !job.task(task).adjudicated || stage.output_bytes.get().is_none();
+    let Some(output) = output.filter(|_| is_usual) else { return };
+    stage.output_bytes.push(account, output.bytes);
+    if let Some(table) = &output.table {
+        let forwarded = table.0.iter().take(job.pipeline.consumers(task).len());
+        stage.forwarded_bytes.push(account, forwarded.fold(0, |sum, piece| piece.bytes.saturating_add(sum)));
+    }
 }
 
 pub(super) fn gave_up(

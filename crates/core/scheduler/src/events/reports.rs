@@ -13,7 +13,7 @@ use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
     params::CREDIBLE_SIZE_FACTOR,
-    policy::{claims, reach},
+    policy::{claims, reach, shuffle},
     state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
@@ -141,8 +141,14 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
         TableLocation::Stored(ack) => Some(ack.body.bytes),
         TableLocation::Omitted => None,
     };
-    add_holder(state, ledger, id, said.root, bytes);
-    state.task_mut(job, task).last_worker = Some(runner);
+    let is_crowded = ledger.running_job(job).is_some_and(|job| shuffle::is_crowded(state, job, task.stage));
+    if kind == AttemptKind::Audit && is_crowded {
+        // Auditors are drawn from the whole fleet. If they took the place of holders that leave, the shuffle would spread over it.
+        state.discard(job, task, runner);
+    } else {
+        add_holder(state, ledger, id, said.root, bytes);
+        state.task_mut(job, task).last_worker = Some(runner);
+    }
     ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
     let command = match ledger.running_job(job).and_then(|job| job.pipeline.stage(task.stage).budget) {
         Some(_) => Command::MeteredAnswer { answer, kind, fuel: state.attempts[&id].fuel },

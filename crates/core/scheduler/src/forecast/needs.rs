@@ -70,6 +70,15 @@ impl ResourceNeeds {
         self.capacities[resource as usize]
     }
 
+    /// The same, but a notary's link is taken to be as wide outwards as inwards.
+    pub fn likely_capacity(&self, resource: Resource) -> f64 {
+        self.capacity(if resource == Resource::NotariesOutbound {
+            Resource::NotariesInbound
+        } else {
+            resource
+        })
+    }
+
     pub fn add(&mut self, resource: Resource, size: f64, share_done: f64, share_held_up: f64) {
         self.items[resource as usize].push(ResourceItem { size, share_done, share_held_up });
     }

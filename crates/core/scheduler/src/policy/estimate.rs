@@ -22,7 +22,7 @@ use crate::{
 /// What one task of a stage reads.
 pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     let tasks = |stage| u64::from(job.expected_tasks(stage));
-    let written = |producers| output_bytes(state, job, producers).saturating_mul(tasks(producers));
+    let written = |producers| forwarded_bytes(state, job, producers).saturating_mul(tasks(producers));
     job.pipeline.producer_stage(stage).map_or(job.input.bytes, written) / tasks(stage)
 }
 
@@ -34,6 +34,11 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
         None if job.pipeline.producer_stage(stage).is_none() => read.saturating_mul(GROWTH_ASSUMED),
         None => read / GROWTH_ASSUMED,
     }
+}
+
+/// What the next stage reads of that. The rest is result files, and witnesses for seals.
+fn forwarded_bytes(state: &State, job: &Job, stage: u8) -> u64 {
+    output_bytes(state, job, stage).min(state.stage(job.id, stage).forwarded_bytes.get().unwrap_or(u64::MAX))
 }
 
 /// What one task of a stage keeps of that, in the present pass.
@@ -134,6 +139,15 @@ pub(crate) fn is_idle(state: &State, worker: &RunnerState) -> bool {
 pub(crate) fn compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     let assumed = || input_bytes(state, job, stage) as f64 / COMPUTE_RATE_ASSUMED;
     state.stage(job.id, stage).shortest_time.map_or_else(assumed, |time| time.as_secs_f64())
+}
+
+/// The same, but a user's stage of which no task has finished is taken to be as heavy as the one before. A shuffle's reducers may all be
+/// placed by then, and would pile up on the fastest lines while other cores idle.
+pub(crate) fn likely_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
+    let is_unknown =
+        job.pipeline.stage(stage).budget.is_some() && state.stage(job.id, stage).shortest_time.is_none();
+    let before = job.pipeline.producer_stage(stage).filter(|_| is_unknown);
+    before.map_or(0.0, |before| compute_s(state, job, before)).max(compute_s(state, job, stage))
 }
 
 /// The seconds for which a worker's attempts at this job will keep all its cores busy.

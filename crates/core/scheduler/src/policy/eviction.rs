@@ -13,7 +13,7 @@ use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
-use super::{estimate, needs, retry};
+use super::{estimate, needs, retry, standing};
 use crate::{
     params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN},
     state::{Admission, AttemptState, RunnerState, SlotPool, State},
@@ -72,7 +72,8 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
 /// Whether a worker that has yet to fail at this attempt's task has room for it.
 pub(crate) fn fits_elsewhere(state: &State, job: &Job, failed: &AttemptState) -> bool {
     state.fleet.ranked(job.id, failed.pool).any(|worker| {
-        needs::could_take_over(state, job, failed, worker) && has_room(state, job, worker, failed.cost.disk)
+        standing::could_take_over(state, job, failed, worker)
+            && has_room(state, job, worker, failed.cost.disk)
     })
 }
 

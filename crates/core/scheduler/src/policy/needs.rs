@@ -7,7 +7,7 @@ use assay_protocol::AttemptKind;
 use super::{outsized, passes, seals, shuffle};
 use crate::{
     params::WORKER_FAILURES_MAX,
-    state::{AttemptState, RunnerState, RunsOn, SlotPool, State},
+    state::{AttemptState, RunsOn, SlotPool, State},
 };
 
 /// The attempts that a task is waiting for. Audits are not among them, since the ledger says who is to make those.
@@ -154,20 +154,6 @@ pub(crate) fn lacks_input_from_a_pass(state: &State, job: &Job, id: TaskId, kind
     let reads_reducers = |mappers: u8| id.stage > mappers + u8::from(kind.runs_kernel());
     (0..id.stage).any(|mappers| reads_reducers(mappers) && state.stage(job.id, mappers).pass.is_partial())
         && !can_fetch(state, job, id, kind)
-}
-
-/// Whether late attempts fill all of a runner's slots. It may never give them back, so nothing must wait for its disk.
-pub(crate) fn is_clogged(state: &State, runner: &RunnerState, pool: SlotPool) -> bool {
-    let mut attempts = runner.attempts.iter().map(|id| &state.attempts[id]);
-    !runner.has_slot(pool, 1) && attempts.all(|it| it.is_late || it.pool != pool)
-}
-
-/// Whether a task could go to this worker next, disk aside. A copy never goes to the holder whom it is to relieve.
-pub(crate) fn could_take_over(state: &State, job: &Job, failed: &AttemptState, worker: &RunnerState) -> bool {
-    !state.task(job.id, failed.task).avoided.contains(&worker.principal())
-        && state.attempts_at(job.id, failed.task).all(|it| it.runner != worker.id())
-        && state.holders(job, failed.task).all(|holder| holder.id() != worker.id())
-        && !is_clogged(state, worker, failed.pool)
 }
 
 /// First tries wait for a free slot. Repairs do not, as the attempts that fill the fleet may be waiting for them.

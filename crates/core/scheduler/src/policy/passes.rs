@@ -11,7 +11,7 @@ use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
 use assay_protocol::{AttemptKind, PieceRange};
 
-use super::{estimate, needs};
+use super::{estimate, standing};
 use crate::{
     params::{
         AMPLE_ROOM_FACTOR, DISK_OVER_MEDIAN_MAX, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
@@ -47,7 +47,9 @@ pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
     let reducers = pass.reducers.among(reducer_count(job, mappers));
     if is_being_sized(state, job, mappers) {
         let most = width_max(state, job, mappers)?;
-        return (reducers.len() as f64 > most).then(|| plan(state, job, mappers, most * PASS_FILL))?;
+        // Outputs are whole, so a pass that only just fits would leave most disks no room for a reducer.
+        return (reducers.len() as f64 > most * PASS_FILL.midpoint(1.0))
+            .then(|| plan(state, job, mappers, most * PASS_FILL))?;
     }
     if !pass.is_partial() || reducers.into_iter().any(|index| is_unfinished(state, job, mappers, index)) {
         return None;
@@ -112,6 +114,7 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
         disk_bytes.checked_sub(fitting.unwrap_or(0).max(split_bytes))
     };
     let workers = state.fleet.iter().filter(|it| !it.is_notary() && !it.is_over_limit);
+    let workers = workers.filter(|it| !standing::sits_passes_out(state, job, it));
     let mut total = 0.0;
     for (counted, bytes) in (1..).zip(workers.filter(|it| it.can_run(&job.pipeline)).filter_map(room)) {
         total += bytes as f64;
@@ -193,7 +196,7 @@ pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> 
     let may_fit = |worker: &RunnerState| {
         let waiting = worker.attempts.iter().map(|id| &state.attempts[id]).find(may_await_it).into_iter();
         let staying_bytes = waiting.map(|it| it.cost.disk).chain(pieces_bytes(worker));
-        needs::could_take_over(state, job, failed, worker)
+        standing::could_take_over(state, job, failed, worker)
             && staying_bytes.fold(failed.cost.disk, u64::saturating_add) <= worker.disk_bytes
     };
     failed.pool != SlotPool::Notary && state.fleet.ranked(job.id, failed.pool).any(may_fit)

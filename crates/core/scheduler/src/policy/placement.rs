@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, needs, passes, reach, seals, shares, shuffle, tiny};
+use super::{estimate, eviction, inflow, passes, reach, seals, shares, shuffle, standing, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -77,7 +77,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         kind,
         pool,
         is_routine,
-        ignores_slots: is_crowded_out(state, job, pool, share),
+        ignores_slots: is_crowded_out(state, job, task, pool, share),
         cost: inflow::cost(state, job, task, kind),
         kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
         shares,
@@ -103,9 +103,10 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
 ///
 /// Such a job does not wait for a slot, since a user's code can keep one for hours. A runner shares its cores fairly among
 /// all the attempts that it is given. With `n` lanes this adds at most about `ln n` times what is shared.
-fn is_crowded_out(state: &State, job: &Job, pool: SlotPool, share: Share) -> bool {
+fn is_crowded_out(state: &State, job: &Job, task: TaskId, pool: SlotPool, share: Share) -> bool {
     let runners = state.fleet.ranked(job.id, pool);
-    if share.ahead.is_empty() || runners.clone().take(CANDIDATES_MAX).any(|runner| runner.has_slot(pool, 1)) {
+    let is_free = |it: &RunnerState| it.has_slot(pool, 1) && !standing::has_failed(state, job, task, it);
+    if share.ahead.is_empty() || runners.clone().take(CANDIDATES_MAX).any(is_free) {
         return false;
     }
     let is_collecting =
@@ -159,7 +160,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     fn has_failed(&self, runner: &RunnerState) -> bool {
-        self.state.task(self.job.id, self.task).avoided.contains(&runner.principal())
+        standing::has_failed(self.state, self.job, self.task, runner)
             || self.state.jobs[&self.job.id].too_large_for.contains(&(self.task, runner.id()))
     }
 
@@ -275,7 +276,7 @@ impl<'a> PlacementSearch<'a> {
             state
                 .fleet
                 .ranked(job.id, pool)
-                .filter(|it| !needs::is_clogged(state, it, pool))
+                .filter(|it| !standing::is_clogged(state, it, pool))
                 .all(|it| self.has_failed(it) || !self.may_take(it) || self.is_closed(it))
         };
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
@@ -306,7 +307,7 @@ impl<'a> PlacementSearch<'a> {
         if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate() {
             return Some(first);
         }
-        let compute_s = estimate::compute_s(self.state, self.job, self.task.stage);
+        let compute_s = estimate::likely_compute_s(self.state, self.job, self.task.stage);
         // The least busy workers are often the slowest, and a job ends with its last reducer. So those look further.
         let is_compared = |(place, runner): &(usize, &RunnerState)| {
             *place < CANDIDATES_MAX || self.pool == SlotPool::Wide && !runner.is_on_probation

@@ -26,11 +26,6 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     // Two reducers for every three holders let fast holders run well ahead of slow ones.
     let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
     let soft = state.stage(job.id, stage);
-    // While the input is slow to leave the notaries, holders have only part of their shares, and need more readers to stay busy.
-    let links = state.throughput.fleet();
-    let is_input_slow =
-        !job.is_every_task(stage, job.counts(stage).committed) && 2.0 * links.total_rate > links.notary_rate;
-    let window = if is_input_slow { 2 * window } else { window };
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
     let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
@@ -69,6 +64,11 @@ pub(crate) fn has_tiny_pieces(state: &State, job: &Job, stage: u8) -> bool {
 pub(crate) fn has_enough_workers(state: &State, job: &Job, stage: u8) -> bool {
     let mappers = job.pipeline.shuffled_from(stage).or(job.feeds_a_shuffle(stage).then_some(stage));
     mappers.is_some_and(|it| state.stage(job.id, stage).given.len() >= workers_max(state, job, it))
+}
+
+/// Whether a stage is mappers whose outputs cost less to make again than for all of the shuffle's workers to dial another holder.
+pub(crate) fn is_crowded(state: &State, job: &Job, stage: u8) -> bool {
+    job.feeds_a_shuffle(stage) && workers_max(state, job, stage) < job.expected_tasks(stage) as usize / 2
 }
 
 /// How many workers a shuffle is worth on each side. Beyond the square root of its bytes over those

@@ -5,15 +5,15 @@
 //! worker as a batch, and one notary reads all of a worker's tiny outputs. The order of reads (`state::read_order`)
 //! keeps those together. `journal/swarm.md` has the measurements.
 
-use assay_dataflow::{Edge, Stage, TaskId};
+use assay_dataflow::{Edge, ProofMethod, Stage, TaskId};
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::estimate;
 use crate::{
     params::{
-        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, OVERCOMMIT_FOR_REPAIR,
-        TINY_ATTEMPTS_MAX, TINY_SOURCES_MAX,
+        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, JOINT_ATTEMPTS_MAX,
+        OVERCOMMIT_FOR_REPAIR, TINY_ATTEMPTS_MAX, TINY_SOURCES_MAX,
     },
     state::{RunnerState, SlotPool, State, is_ordered_read},
 };
@@ -48,7 +48,9 @@ pub(crate) fn has_enough_attempts(state: &State, job: &Job, stage: u8, kind: Att
             && under_way.saturating_mul(sources_each) >= TINY_SOURCES_MAX
             && is_run_in_batches(state, job, producers)
     };
-    under_way >= TINY_ATTEMPTS_MAX && is_run_in_batches(state, job, stage)
+    let is_joint = job.pipeline.stage(stage).proof_method == ProofMethod::JointSeal;
+    let attempts_max = if is_joint { JOINT_ATTEMPTS_MAX } else { TINY_ATTEMPTS_MAX };
+    under_way >= attempts_max && is_run_in_batches(state, job, stage)
         || job.pipeline.producer_stage(stage).is_some_and(is_gathering)
 }
 

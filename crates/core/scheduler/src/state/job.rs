@@ -123,7 +123,11 @@ pub(crate) struct StageState {
     pub computed: (Duration, u32),
     /// When the attempts that finished last were started.
     pub finishers_started: RecentMedian<Duration>,
+    /// When the last of them finished.
+    pub last_finished: Option<Duration>,
     pub output_bytes: RecentMedian<u64>,
+    /// The part of those that the next stage reads. The ledger has the sizes of pieces only for tasks that write few.
+    pub forwarded_bytes: RecentMedian<u64>,
     /// If it reads across a shuffle, those of its tasks that are large.
     pub skew: Skew,
     pub demand: Demand,
@@ -221,6 +225,12 @@ pub(crate) struct TaskState {
 }
 
 impl StageState {
+    /// Each pass has a budget for speculation of its own, or a staller would cost more in each than in the last.
+    pub fn renew_budget(&mut self) {
+        self.speculated_for.clear();
+        self.budget_spent = 0;
+    }
+
     /// Counts work that is redone because of this account. One account spends no more of the budget for speculation than its
     /// share of the tasks, or a worker could take many tasks and make each one's rival wait longer than the last.
     pub fn count_speculation(&mut self, account: Option<AccountId>, accounts: usize) {

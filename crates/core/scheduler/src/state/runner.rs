@@ -14,7 +14,7 @@ use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
 use super::attempt::AttemptCost;
 use crate::params::{
     ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE,
-    NOTARY_LINK_ASSUMED, REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
+    NOTARY_LINK_ASSUMED, WORKERS_OVER_MEDIAN,
 };
 use crate::throughput::UplinkEstimate;
 
@@ -85,6 +85,8 @@ pub(crate) struct RunnerState {
     pub suspect_since: Option<Duration>,
     /// Its account has lately caused a delay, and gets work only if others have no room.
     pub is_on_probation: bool,
+    /// One of its attempts has run late, and it has finished none since.
+    pub is_stalling: bool,
     /// It gets no work, because its account has as many other workers at work as it may (`policy::sybils`).
     pub is_over_limit: bool,
     /// Counts the runners that came before it.
@@ -140,6 +142,7 @@ impl RunnerState {
             leaving: false,
             suspect_since: None,
             is_on_probation: false,
+            is_stalling: false,
             is_over_limit: false,
             arrival: 0,
             uplink: UplinkEstimate::default(),
@@ -222,8 +225,7 @@ impl RunnerState {
 
     pub fn slots(&self, pool: SlotPool) -> u32 {
         match pool {
-            SlotPool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
-            SlotPool::Wide => self.credible_cores() * REDUCERS_PER_CORE,
+            SlotPool::Narrow | SlotPool::Wide => self.credible_cores() * ATTEMPTS_PER_CORE,
             SlotPool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
         }
     }

@@ -74,6 +74,7 @@ pub(super) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRa
         state.dirty.insert((job.id, id));
     }
     state.job_mut(job.id).empty_queues_of(mappers..mappers + 2);
+    (mappers..mappers + 2).for_each(|stage| state.stage_mut(job.id, stage).renew_budget());
     let unmade = writers.filter(|&id| job.task(id).output.is_some()).map(|id| id.index).collect();
     let stage = state.stage_mut(job.id, mappers);
     stage.pass = Pass { reducers, unmade };

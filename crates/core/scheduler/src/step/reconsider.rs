@@ -1,6 +1,6 @@
 //! Bringing each dirty task's attempts into line with what it needs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, OutputStatus, SealState};
@@ -26,6 +26,8 @@ use crate::{
 pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     let mut allowed = if state.is_expecting_runners() { TAKEOVER_TASKS_PER_STEP } else { usize::MAX };
     loop {
+        // A look at a sealer visits all its members, so it gets one after them all, and not one after each.
+        let mut sealers = BTreeSet::new();
         while allowed > 0
             && let Some((job, task)) = state.dirty.pop_first()
         {
@@ -33,8 +35,10 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
             // An early job may have lost tasks at its close.
             if let Some(job) = state.running_job(ledger, job).filter(|job| job.pipeline.contains(task)) {
                 reconsider(state, rng, ledger, job, task);
+                sealers.extend(job.pipeline.joint_sealer(task).map(|sealer| (job.id, sealer)));
             }
         }
+        state.dirty.extend(sealers);
         for job in state.active_jobs(ledger) {
             review_shuffles(state, job);
             review_closing(state, job);
@@ -48,7 +52,6 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
 fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
     refresh_availability(state, job, id);
     backstop::observe(state, job, id);
-    state.dirty.extend(job.pipeline.joint_sealer(id).map(|sealer| (job.id, sealer)));
     let (needs, mut is_rescued) = (TaskNeeds::of(state, job, id), false);
     for attempt in state.task(job.id, id).attempts.clone() {
         if backstop::is_rescuer(state, &state.attempts[&attempt]) {

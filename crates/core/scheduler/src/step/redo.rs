@@ -181,7 +181,13 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
 fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) {
     let attempt = &state.attempts[&id];
     let AttemptState { task, kind, runner, .. } = *attempt;
-    if idle_lines::is_misplaced(state, job, attempt) && !backstop::is_rescuer(state, attempt) {
+    let is_on_a_staller = lateness::waits_on_a_staller(state, job, attempt);
+    if (is_on_a_staller || idle_lines::is_misplaced(state, job, attempt))
+        && !backstop::is_rescuer(state, attempt)
+    {
+        if is_on_a_staller {
+            state.avoid(job.id, task, runner);
+        }
         state.end_attempt(id);
         let soft = state.task_mut(job.id, task);
         soft.is_redealt = true;
@@ -221,5 +227,8 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
     probation::blame_lateness(state, job, id, waited);
     let soft = state.task_mut(job.id, task);
     soft.late_attempts = soft.late_attempts.saturating_add(1);
+    // Until some task of the stage has finished, its time is a guess.
+    let is_sure = state.stage(job.id, task.stage).last_finished.is_some();
+    state.fleet.update(runner, |runner| runner.is_stalling |= is_sure);
     state.mark_late(id);
 }

@@ -14,9 +14,10 @@ use rustls::ServerConfig;
 use tokio::sync::watch;
 use tokio_rustls::StartHandshake;
 
-use super::{HEADER_TIMEOUT, Handoff, Handoffs, Socket, close_requested, serve_http};
+use super::{Handoff, Handoffs, Socket, close_requested, serve_http};
 use crate::{
     ALPN,
+    params::HEADER_TIMEOUT,
     socket::tune,
     tls::{Identity, node_of},
 };

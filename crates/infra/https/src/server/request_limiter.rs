@@ -4,14 +4,14 @@
 //! Whoever is over the limit is therefore held for a second. A server has a bounded number of connections, and each
 //! does one thing at a time, so that bounds the rate of everything over the limit too.
 
-use std::{collections::HashMap, net::IpAddr, sync::Mutex, time::Duration};
+use std::{collections::HashMap, net::IpAddr, sync::Mutex};
 
 use assay_limits::TokenBucket;
 use assay_protocol::network_of;
 use tokio::time::{Instant, sleep};
 
-/// How long a request that is over the limit is held. It is also how long an empty bucket takes to fill.
-const DELAY: Duration = Duration::from_secs(1);
+use crate::params::OVER_LIMIT_DELAY;
+
 /// The public page takes 7 requests to load, and the dashboard about twice that.
 const PER_ADDRESS_MAX: u32 = 100;
 /// Enough for 25,000 open pages, which each ask every 30 s. It also bounds the table of addresses.
@@ -48,7 +48,7 @@ impl RequestLimiter {
     pub async fn admit_or_delay(&self, address: IpAddr) -> bool {
         let is_admitted = self.admit(address);
         if !is_admitted {
-            sleep(DELAY).await;
+            sleep(OVER_LIMIT_DELAY).await;
         }
         is_admitted
     }
@@ -79,7 +79,7 @@ impl Default for TokenBuckets {
 
 impl TokenBuckets {
     fn admit(&mut self, address: IpAddr) -> bool {
-        if self.swept.elapsed() >= DELAY {
+        if self.swept.elapsed() >= OVER_LIMIT_DELAY {
             self.by_address.retain(|_, bucket| !bucket.is_full());
             self.swept = Instant::now();
         }
@@ -103,7 +103,7 @@ fn per_second(requests: u32) -> TokenBucket {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
+    use std::{net::Ipv4Addr, time::Duration};
 
     use super::*;
 
@@ -116,7 +116,7 @@ mod tests {
         };
         assert_eq!([flood(0..1), flood(0..1), flood(1..2)], [PER_ADDRESS_MAX, 0, PER_ADDRESS_MAX]);
         assert_eq!(flood(2..100), TOTAL_MAX - 2 * PER_ADDRESS_MAX);
-        tokio::time::advance(DELAY).await;
+        tokio::time::advance(OVER_LIMIT_DELAY).await;
         assert_eq!(flood(0..1), PER_ADDRESS_MAX);
         assert_eq!(buckets.by_address.len(), 1, "idle addresses are forgotten");
     }
@@ -126,7 +126,7 @@ mod tests {
         let limiter = RequestLimiter::with_reserve();
         let mut admitted = 0;
         for _ in 0..10 {
-            tokio::time::advance(DELAY).await;
+            tokio::time::advance(OVER_LIMIT_DELAY).await;
             let flood = (0..200).flat_map(|address| [Ipv4Addr::from_bits(address); 200]);
             admitted = flood.filter(|&address| limiter.admit(address.into())).count() as u32;
         }
@@ -142,6 +142,6 @@ mod tests {
             assert!(limiter.admit_or_delay(address).await);
         }
         assert_eq!(began.elapsed(), Duration::ZERO);
-        assert_eq!((limiter.admit_or_delay(address).await, began.elapsed()), (false, DELAY));
+        assert_eq!((limiter.admit_or_delay(address).await, began.elapsed()), (false, OVER_LIMIT_DELAY));
     }
 }

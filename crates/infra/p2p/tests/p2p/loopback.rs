@@ -79,17 +79,26 @@ async fn a_pair_costs_under_8_kb_beyond_a_piece_of_30() {
     assert!((4000..8000).contains(overheads.iter().min().unwrap()), "{overheads:?}");
 }
 
+/// A ping whose answer is a moment late is sent again, which doubles one connection's bytes. So a few of several may exceed the bound.
 #[tokio::test]
 async fn a_connection_that_waits_stays_open_for_a_few_bytes_a_second() {
-    let config = Config::loopback();
-    let (reader, holder) = (bind(&config), holder(&config));
-    let connection = reader.connect(&holder.peer()).await.unwrap();
-    fetch_on(&connection, 1).await.unwrap();
-    sleep(Duration::from_secs(2)).await;
-    let before = config.wire.sent();
-    sleep(Duration::from_secs(28)).await;
-    assert!(config.wire.sent() - before < 28 * 20);
-    fetch_on(&connection, 1).await.unwrap();
+    let idle_bytes = async || {
+        let config = Config::loopback();
+        let (reader, holder) = (bind(&config), holder(&config));
+        let connection = reader.connect(&holder.peer()).await.unwrap();
+        fetch_on(&connection, 1).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let before = config.wire.sent();
+        sleep(Duration::from_secs(28)).await;
+        let bytes = config.wire.sent() - before;
+        fetch_on(&connection, 1).await.unwrap();
+        bytes
+    };
+    let each = join_all((0..16).map(|_| idle_bytes())).await;
+    let bytes_max = 28 * 20;
+    assert!(each.iter().sum::<u64>() < 16 * bytes_max, "{each:?}");
+    assert!(each.iter().all(|&bytes| bytes < 2 * bytes_max), "{each:?}");
+    assert!(2 * each.iter().filter(|&&bytes| bytes < bytes_max).count() > each.len(), "{each:?}");
 }
 
 /// How much QUIC takes, in writes of this length, for a reader that offers a large window and acknowledges nothing.

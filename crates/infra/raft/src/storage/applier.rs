@@ -1,6 +1,6 @@
 //! Applies committed entries to the machine, which lives in memory and is rebuilt at boot from the snapshot.
 
-use std::{fs::File, io, sync::Arc, time::Duration};
+use std::{fs::File, io, sync::Arc};
 
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -10,12 +10,14 @@ use openraft::{
 };
 
 use super::{
+    ballast::is_disk_full,
     blocking, from_later_release,
     snapshots::{Snapshots, read_machine},
 };
 use crate::{
     StateMachine,
     feed::Published,
+    params::SHORTAGE_PAUSE,
     recovery::History,
     types::{EncodedBatch, Entry, LogId, Snapshot, SnapshotMeta, Types, encode, position},
 };
@@ -140,14 +142,14 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
         let read = Arc::new(blocking(move || read_machine::<M>(file)).await?);
         let (snapshots, saved, to_save) = (self.snapshots.clone(), meta.clone(), read.clone());
-        once_files_can_be_opened(move || snapshots.save(&saved, &to_save.0, &to_save.1)).await?;
+        outlast_shortages(move || snapshots.save(&saved, &to_save.0, &to_save.1)).await?;
         self.restore(meta.clone(), Arc::unwrap_or_clone(read));
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let snapshots = self.snapshots.clone();
-        once_files_can_be_opened(move || snapshots.current()).await
+        outlast_shortages(move || snapshots.current()).await
     }
 }
 
@@ -165,7 +167,7 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Frozen<M> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Frozen { machine, meta, history, snapshots } = self.clone();
-        once_files_can_be_opened(move || {
+        outlast_shortages(move || {
             snapshots.save(&meta, &*machine, &history)?;
             let current = snapshots.current()?.ok_or(io::ErrorKind::NotFound)?;
             Ok(Snapshot { meta: meta.clone(), snapshot: current.snapshot })
@@ -174,16 +176,19 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Frozen<M> {
     }
 }
 
-/// Any error with a snapshot stops the member for good. But strangers' connections can use up the process's files for a while.
-async fn once_files_can_be_opened<T: Send + 'static>(
+/// Any error with a snapshot stops the member for good. But strangers' connections can use up the process's files for a while,
+/// and other programs the disk.
+async fn outlast_shortages<T: Send + 'static>(
     work: impl Fn() -> io::Result<T> + Clone + Send + 'static,
 ) -> io::Result<T> {
     const ENFILE_OR_EMFILE: [i32; 2] = [23, 24];
-    const PAUSE: Duration = Duration::from_millis(200);
     loop {
         match blocking(work.clone()).await {
-            Err(error) if error.raw_os_error().is_some_and(|code| ENFILE_OR_EMFILE.contains(&code)) => {
-                tokio::time::sleep(PAUSE).await;
+            Err(error)
+                if is_disk_full(&error)
+                    || error.raw_os_error().is_some_and(|code| ENFILE_OR_EMFILE.contains(&code)) =>
+            {
+                tokio::time::sleep(SHORTAGE_PAUSE).await;
             }
             done => return done,
         }

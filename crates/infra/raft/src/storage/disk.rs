@@ -1,6 +1,6 @@
 //! The log's durable copy, in redb. It is read once, at boot.
 
-use std::{collections::BTreeMap, fs, io, panic::catch_unwind, path::Path, time::SystemTime};
+use std::{collections::BTreeMap, fs, io, panic::catch_unwind, path::Path, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use redb::{
@@ -8,7 +8,7 @@ use redb::{
 };
 use serde::de::DeserializeOwned;
 
-use super::damage;
+use super::{ballast::Ballast, damage, log_file::LogFile};
 use crate::{
     recovery::{History, LogPosition},
     types::{Entry, LogId, Vote, encode, entry_bytes, position},
@@ -30,6 +30,7 @@ const CACHE_BYTES: usize = 16 << 20;
 pub struct Disk {
     database: Database,
     identity: Bytes,
+    pub ballast: Arc<Ballast>,
 }
 
 #[derive(Default)]
@@ -101,8 +102,14 @@ impl LogContents {
 
 impl Disk {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let open =
-            || Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        let ballast = Arc::<Ballast>::default();
+        let file = LogFile::open(path, ballast.clone())?;
+        let open = || {
+            Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .set_check_integrity_on_open(true)
+                .create_with_backend(file)
+        };
         // redb takes some kinds of damage for bugs of its own.
         let opened = catch_unwind(open).map_err(|_| damage("the log makes redb panic"))?;
         let database = opened.map_err(|error| match error {
@@ -118,7 +125,7 @@ impl Disk {
             DatabaseError::Storage(StorageError::Io(error)) => error,
             error => io::Error::other(error),
         })?;
-        let mut disk = Self { database, identity: identity(&fs::metadata(path)?) };
+        let mut disk = Self { database, identity: identity(&fs::metadata(path)?), ballast };
         // Creates the tables, and shows now that the disk can be written.
         disk.write(&[])?;
         Ok(disk)

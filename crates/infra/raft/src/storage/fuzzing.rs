@@ -34,7 +34,7 @@ pub fn write_history(dir: &Path) -> Vec<Recovered> {
         payload: EntryPayload::Normal(EncodedBatch(vec![vec![index as u8; 900].into()])),
     };
     let meta = SnapshotMeta { last_log_id: Some(id(2)), ..Default::default() };
-    Snapshots::new(dir).save(&meta, &MACHINE, &Default::default()).unwrap();
+    Snapshots::new(dir, Default::default()).save(&meta, &MACHINE, &Default::default()).unwrap();
     let commits = [
         vec![],
         vec![Write::Vote(Vote::new_committed(0, 0)), Write::Append(vec![genesis(3)]), Write::Whole],
@@ -54,7 +54,7 @@ pub fn write_history(dir: &Path) -> Vec<Recovered> {
 pub fn recover(dir: &Path) -> io::Result<Option<Recovered>> {
     let read = || {
         let contents = Disk::open(&dir.join(LOG_NAME))?.load()?;
-        let snapshot = Snapshots::new(dir).current()?.ok_or(io::ErrorKind::NotFound)?;
+        let snapshot = Snapshots::new(dir, Default::default()).current()?.ok_or(io::ErrorKind::NotFound)?;
         Ok(Recovered::new(&contents, &read_machine::<String>(snapshot.snapshot)?.0))
     };
     match read() {

@@ -26,7 +26,7 @@ use super::{
     disk::{Disk, LogContents, Write},
 };
 use crate::{
-    probes::SLOW_SYNC_MIN,
+    params::{HUNG_AFTER, SLOW_SYNC_MIN},
     recovery::{History, LogPosition},
     types::{Entry, LogId, Types, Vote, entry_bytes, position},
     wire::MESSAGE_BYTES,
@@ -34,9 +34,6 @@ use crate::{
 
 /// The file is shrunk only when less than this is left in it. A busy log would just grow again.
 const SHRINK_BELOW_BYTES: u64 = 1 << 20;
-/// A member whose disk takes this long over one write says that it is not ready. It stays in Raft, which needs only a
-/// majority of disks: if all were slow at once, leaving would turn a delay into an outage.
-const HUNG_AFTER: Duration = Duration::from_secs(3);
 /// A leader goes on with a hung disk, since its followers are a majority, but can then drop nothing from its log. It stops once
 /// this much more waits to be written.
 const HUNG_BYTES_MAX: u64 = if cfg!(test) { 4 << 20 } else { 256 << 20 };

@@ -1,10 +1,12 @@
 //! A member's folder: `log.redb` holds its vote and recent entries, and `snapshot` the machine up to there.
 
 mod applier;
+mod ballast;
 mod disk;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod log;
+mod log_file;
 mod snapshots;
 
 use std::{
@@ -19,6 +21,7 @@ use assay_https::OwnIncarnation;
 use self::disk::{Disk, Write};
 pub use self::{
     applier::Applier,
+    ballast::Ballast,
     log::Log,
     snapshots::{Snapshots, verify},
 };
@@ -95,6 +98,7 @@ pub fn copy(dir: &Path, to: &Path) -> io::Result<()> {
 pub struct Storage<M: StateMachine> {
     pub dir: PathBuf,
     pub log: Log,
+    pub ballast: Arc<Ballast>,
     pub applier: Applier<M>,
     pub snapshots: Arc<Snapshots>,
     pub published: Arc<Published<M>>,
@@ -121,7 +125,9 @@ impl<M: StateMachine> Storage<M> {
         let failed = |source| StartError::Storage { dir: dir.into(), source };
         let disk = open_disk(dir, members)?;
         let contents = disk.load().map_err(failed)?;
-        let (snapshots, published) = (Arc::new(Snapshots::new(dir)), Arc::new(Published::new()));
+        let ballast = disk.ballast.clone();
+        let snapshots = Arc::new(Snapshots::new(dir, ballast.clone()));
+        let published = Arc::new(Published::new());
         let applier = Applier::load(snapshots.clone(), published.clone()).map_err(failed)?;
         if contents.purged > applier.meta().last_log_id {
             return Err(failed(damage("its snapshot is older than its log")));
@@ -146,7 +152,7 @@ impl<M: StateMachine> Storage<M> {
         };
         let incarnation = OwnIncarnation::of(dir, trust == DiskTrust::Wiped).map_err(failed)?;
         let log = Log::start(disk, contents, published.history());
-        Ok(Self { dir: dir.into(), log, applier, snapshots, published, trust, incarnation })
+        Ok(Self { dir: dir.into(), log, ballast, applier, snapshots, published, trust, incarnation })
     }
 }
 

@@ -11,7 +11,10 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{blocking, damage, from_later_release, sync_dir};
+use super::{
+    ballast::{Ballast, is_disk_full},
+    blocking, damage, from_later_release, sync_dir,
+};
 use crate::{
     recovery::History,
     types::{Snapshot, SnapshotMeta, position},
@@ -28,6 +31,7 @@ const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 
 pub struct Snapshots {
     dir: PathBuf,
+    ballast: Arc<Ballast>,
     /// Held while a snapshot is written. False once the folder is no longer ours.
     writable: Mutex<bool>,
 }
@@ -37,10 +41,10 @@ pub fn exists(dir: &Path) -> bool {
 }
 
 impl Snapshots {
-    pub fn new(dir: &Path) -> Self {
+    pub fn new(dir: &Path, ballast: Arc<Ballast>) -> Self {
         // A crash may have left one.
         let _ = fs::remove_file(dir.join(DRAFT_NAME));
-        Self { dir: dir.into(), writable: Mutex::new(true) }
+        Self { dir: dir.into(), ballast, writable: Mutex::new(true) }
     }
 
     pub fn dir(&self) -> &Path {
@@ -76,6 +80,16 @@ impl Snapshots {
             // An earlier try may have failed at this last step.
             return sync_dir(&self.dir);
         }
+        let saved = self.replace(meta, machine, history);
+        if saved.as_ref().is_err_and(is_disk_full) {
+            // The log must not wait for room that half a snapshot holds.
+            let _ = fs::remove_file(self.dir.join(DRAFT_NAME));
+            self.ballast.spend();
+        }
+        saved
+    }
+
+    fn replace<M: Serialize>(&self, meta: &SnapshotMeta, machine: &M, history: &History) -> io::Result<()> {
         let path = self.dir.join(DRAFT_NAME);
         let mut draft = SnapshotWriter {
             file: File::create(&path)?,

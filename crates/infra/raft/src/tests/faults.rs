@@ -20,8 +20,8 @@ use tokio::time::sleep;
 use super::harness::{Cluster, values};
 use crate::{
     MemberHealth, ProposeError,
+    params::DEMOTE_AFTER,
     recovery::{MemberId, majority},
-    voters::DEMOTE_AFTER,
 };
 
 const ROUNDS: usize = 30;

@@ -14,12 +14,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Replica, StateMachine,
+    member_set::MembershipPlan,
     node::RaftNode,
     recovery::{LogPosition, MemberId, MemberSet, RecoveryState},
     storage::Storage,
     transport::{CallFailure, Transport},
     types::encode,
-    voters::MembershipPlan,
     wire::{Reply, Request},
 };
 

@@ -145,7 +145,7 @@ async fn a_member_keeps_what_the_others_lost_however_far_they_have_gone_on() {
 
 /// Rewrites a stopped member's snapshot as release 0.3 would have written it.
 async fn strip_history(cluster: &Cluster, id: MemberId) {
-    let meta = Snapshots::new(&cluster.dir(id)).current().unwrap().unwrap().meta;
+    let meta = Snapshots::new(&cluster.dir(id), Default::default()).current().unwrap().unwrap().meta;
     let storage = Storage::<ValueList>::open(&cluster.dir(id), 3).await.unwrap();
     let old = encode(&(meta, &*storage.published.machine()));
     storage.log.close().await;

@@ -8,8 +8,8 @@ use tokio::time::{Duration, sleep};
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
     MemberHealth,
+    member_set::MembershipPlan,
     recovery::{MemberId, MemberSet},
-    voters::MembershipPlan,
 };
 
 pub fn members<const N: usize>(members: [MemberId; N]) -> MemberSet {

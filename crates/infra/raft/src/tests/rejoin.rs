@@ -5,9 +5,9 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
     ForceError, MemberHealth, Unavailable,
+    params::DEMOTE_AFTER,
     recovery::{History, MemberId},
     types::{EncodedBatch, LogId, Vote},
-    voters::DEMOTE_AFTER,
     wire::{Reply, Request, SnapshotChunk},
 };
 

@@ -160,6 +160,19 @@ async fn a_read_gets_past_connections_that_were_dropped_in_silence() {
     assert_eq!(reader.load(key).await.map(|bytes| Hash::of(&bytes)), Ok(key.name));
 }
 
+/// Expected to fail: see journal/bugs/confirmation-waits-on-dropped-connections.md.
+#[tokio::test]
+#[should_panic(expected = "no new connection was tried")]
+async fn a_confirmation_gets_past_connections_that_were_dropped_in_silence() {
+    let (cluster, piece) = (Cluster::of(5), piece(1, 100));
+    let key = cluster.save_fully(Kind::Result, &piece).await;
+    let asker = cluster.node((0..5).find(|at| !cluster.holders(key).contains(at)).unwrap());
+    let absent = Kind::Result.key(JOB, Hash::of(b"absent"));
+    assert_eq!(asker.load(absent).await, Err(Error::Missing(absent)));
+    *cluster.world.dropped_connections.lock().unwrap() = cluster.world.connections.lock().unwrap().clone();
+    assert!(asker.is_saved(JOB, Kind::Result, piece.name()).await, "no new connection was tried");
+}
+
 #[tokio::test]
 async fn missing_is_said_only_when_every_notary_says_so() {
     for (kind, _) in KINDS {

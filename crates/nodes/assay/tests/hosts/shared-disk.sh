@@ -1,9 +1,6 @@
 # Hosts whose ledger and store share one small disk, as they do once installed.
-. ./world.sh
+. ./small-disks.sh
 
-DISK=/var/lib/assay
-HOSTS="1 2 3"
-free_mb() { on "h$1" df --output=avail -BM $DISK | tr -dc 0-9; }
 # leave_free MB: another program takes all the rest.
 leave_free() {
     for n in $HOSTS; do on "h$n" fallocate -l "$(($(free_mb $n) - $1))M" $DISK/other; done
@@ -11,16 +8,9 @@ leave_free() {
 make_room() { for n in $HOSTS; do on "h$n" rm -f $DISK/other $DISK/rest; done; }
 is_freed() { for n in $HOSTS; do ! on "h$n" test -e "$DISK/notary/store/$1" || return 1; done; }
 has_ended() { assay job status --json "$1" | grep -qE '"phase": *"(failed|finalized)"'; }
-has_some_room() { for n in $HOSTS; do (($(free_mb $n) >= 8)) || return 1; done; }
 no_ledger_stopped() { ! grep "No space left" h?/*coordinator*.log || fail "a ledger could not be written"; }
 
-assay init 198.51.100.{1,2,3} >/dev/null
-for n in $HOSTS; do
-    public "h$n" $n
-    on "h$n" sh -c "mkdir $DISK && mount -t tmpfs -o size=500m tmpfs $DISK"
-    on "h$n" sh "grid/198.51.100.$n/install.sh" --new-grid
-done
-eventually all_ready
+init_grid_on_disks 500m
 public pc 101
 on pc assay worker run --dir $WORK/pc/worker --cores 1 --disk 100MB --upload unlimited --download unlimited \
     --invitation "$(invitation pc)" >pc/worker.log 2>&1 &

@@ -1,17 +1,14 @@
 //! `assay cluster begin-backup` and `end-backup`, and what `assay cluster status` says in between.
 
-use std::time::Duration;
-
 use anyhow::{Context, bail, ensure};
 use assay_api::Backup;
 use tokio::time::{Instant, sleep};
 
 use super::output::Printer;
-use crate::Client;
-
-/// Enough for a slow disk to copy a large ledger.
-const LEDGERS_WAIT_MAX: Duration = Duration::from_secs(120);
-const POLL_EVERY: Duration = Duration::from_millis(200);
+use crate::{
+    Client,
+    params::{LEDGERS_POLL_EVERY, LEDGERS_WAIT_MAX},
+};
 
 pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()> {
     // JSON's readers can be relied on for 53 bits.
@@ -31,7 +28,7 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
                 backup.ledgers_due.join(" and ")
             );
         }
-        sleep(POLL_EVERY).await;
+        sleep(LEDGERS_POLL_EVERY).await;
     }
 }
 

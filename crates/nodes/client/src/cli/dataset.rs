@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use assay_api::{Dataset, DatasetContents, Room};
+use assay_api::{Dataset, DatasetContents};
 use bytesize::ByteSize;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -70,16 +70,6 @@ impl Command {
 
 fn row(Dataset { id, bytes, owner, job, input, .. }: &Dataset) -> String {
     format!("{id}\t{}\t{owner}\t{job}\t{}", DecimalBytes(*bytes), show::input(input))
-}
-
-/// A line for `cluster status`.
-pub(super) fn describe_room(Room { kept_bytes, granted_bytes, free_bytes }: Room) -> String {
-    let free = match free_bytes {
-        None => "no limit".to_owned(),
-        Some(free @ 0..) => format!("{} free", DecimalBytes(free.unsigned_abs())),
-        Some(free) => format!("{} lacking", DecimalBytes(free.unsigned_abs())),
-    };
-    format!("room: {} kept, {} granted, {free}\n", DecimalBytes(kept_bytes), DecimalBytes(granted_bytes))
 }
 
 /// A dataset is part of a job's terms, which are settled before lists, sheets and sources are read.

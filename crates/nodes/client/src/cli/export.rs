@@ -1,18 +1,15 @@
 //! `assay result export`.
 
 use std::{
-    collections::BTreeSet,
     io::{self, IsTerminal},
     path::PathBuf,
 };
 
-use anyhow::ensure;
 use assay_tidewater::{Export as Text, Machine};
 
 use super::{
-    UsageError, connect::GridKeyArgs, machine::MachineArgs, output::unless_reader_left, result::open_graph,
+    UsageError, connect::GridKeyArgs, graphs::open_each, machine::MachineArgs, output::unless_reader_left,
 };
-use crate::verify::KmerResultChecker;
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -71,15 +68,4 @@ impl Export {
         };
         assay_tidewater::export(text, &self.dirs[0], machine, stdout)
     }
-}
-
-/// Refuses a folder that is named twice, by whatever path.
-pub(super) fn open_each(dirs: &[PathBuf], pin: &GridKeyArgs) -> anyhow::Result<Vec<KmerResultChecker>> {
-    let mut seen = BTreeSet::new();
-    let mut checkers = Vec::new();
-    for dir in dirs {
-        checkers.push(open_graph(dir, pin)?);
-        ensure!(seen.insert(dir.canonicalize()?), "{} is given twice", dir.display());
-    }
-    Ok(checkers)
 }

@@ -10,7 +10,7 @@ use assay_commitment::Hash;
 use assay_tidewater::{Machine, MergeRule, Params};
 use serde_json::json;
 
-use super::{connect::GridKeyArgs, export::open_each, machine::MachineArgs, output::Printer, risk};
+use super::{connect::GridKeyArgs, graphs::open_each, machine::MachineArgs, output::Printer, risk};
 use crate::{
     origin::{Ancestry, MergeInput, Origin, Parent},
     staging::Staging,

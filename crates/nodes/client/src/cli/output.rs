@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -62,4 +62,8 @@ pub(super) async fn interruptible<T>(
         Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted. {}", advice.as_ref())),
         outcome = work => outcome,
     }
+}
+
+pub fn count(amount: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(amount), if amount == 1 { "" } else { "s" })
 }

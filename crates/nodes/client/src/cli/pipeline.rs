@@ -14,7 +14,7 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::{UsageError, output::Printer, templates::NewArgs};
+use super::{UsageError, output::Printer, submit_args::RepeatArgs, templates::NewArgs};
 use crate::InputSource;
 
 #[derive(clap::Subcommand)]
@@ -35,7 +35,7 @@ pub struct CheckArgs {
     #[command(flatten)]
     sheet: SheetArgs,
     #[command(flatten)]
-    repeats: super::submit::RepeatArgs,
+    repeats: RepeatArgs,
     /// How many false outputs to make up for each sealed stage
     #[arg(long, value_name = "N", default_value_t = 1000)]
     mutations: u32,

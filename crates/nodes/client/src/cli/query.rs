@@ -15,8 +15,8 @@ use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{
     connect::GridArgs,
+    graphs::open_graph,
     output::{Printer, unless_reader_left},
-    result::open_graph,
 };
 use crate::{LocalFile, remote_graph::RemoteGraph};
 

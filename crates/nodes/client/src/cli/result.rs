@@ -1,10 +1,6 @@
 //! `assay result` and `assay reference`. Neither needs a grid.
 
-use std::{
-    num::NonZero,
-    path::{Path, PathBuf},
-    thread,
-};
+use std::{num::NonZero, path::PathBuf, thread};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::numeric_params;
@@ -22,7 +18,7 @@ use super::{
     pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
     query::Query,
     show,
-    submit::KmerArgs,
+    submit_args::{KmerArgs, RepeatArgs},
 };
 use crate::{
     InputSource, Rejection, Selection,
@@ -119,18 +115,6 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
     output.print(&verdict, show::receipt(&verified))
 }
 
-pub(super) fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker> {
-    ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
-    let checker = KmerResultChecker::open(dir, pin.grid_key()?)?;
-    ensure!(
-        dir.join("summary.json").exists() && dir.join("graph").exists(),
-        "{} lacks summary.json or graph/. This needs a whole k-mer result: fetch one without --only, into a new folder",
-        dir.display()
-    );
-    checker.check_all_of("summary.json")?;
-    Ok(checker)
-}
-
 #[derive(clap::Args)]
 pub struct Reference {
     /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, pipes, - or @LIST
@@ -146,7 +130,7 @@ pub struct Reference {
     #[command(flatten)]
     sheet: SheetArgs,
     #[command(flatten)]
-    repeats: super::submit::RepeatArgs,
+    repeats: RepeatArgs,
     /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,

@@ -7,7 +7,7 @@ use assay_api::{Ancestor, RemainingRisk};
 use assay_dataflow::{JobId, ProofTerms, Risk, Seals};
 use assay_sandbox::UserPipeline;
 
-use super::{UsageError, show::count};
+use super::{UsageError, output::count};
 use crate::Client;
 
 /// How many ancestors are named in text. JSON has them all.

@@ -8,23 +8,19 @@ use std::{
 use assay_api::{
     Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Evidence, Explanation, Fleet, FleetReach,
     HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
-    PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    PendingRequest, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::{DecimalBytes, HumanBytes, HumanCount};
 
-use super::risk;
+use super::{output::count, risk};
 use crate::Verified;
 
 /// `result verify` names this many of a job's input files. The receipt has them all.
 const INPUTS_SHOWN_MAX: usize = 10;
 /// The last second that can be written as a date: the end of the year 9999.
 const UNIX_TIME_MAX: u64 = 253_402_300_799;
-
-pub fn count(amount: u64, noun: &str) -> String {
-    format!("{} {noun}{}", HumanCount(amount), if amount == 1 { "" } else { "s" })
-}
 
 fn time(unix: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix.min(UNIX_TIME_MAX))).to_string()
@@ -274,7 +270,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let mut store =
         store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
-    store += &super::dataset::describe_room(cluster.room);
+    store += &describe_room(cluster.room);
     if !cluster.forgotten_jobs.is_empty() {
         let ids: Vec<_> = cluster.forgotten_jobs.iter().map(ToString::to_string).collect();
         store += &format!(
@@ -283,7 +279,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         );
     }
     if cluster.retention_paused {
-        store += &format!("{}\n", super::storage::RETENTION_PAUSED);
+        store += &format!("{}\n", RETENTION_PAUSED);
     }
     let format = super::activate::describe(cluster);
     let reach = reach(fleet);
@@ -416,6 +412,19 @@ pub fn tokens(tokens: &[TokenInfo]) -> String {
         format!("{id:.12}\t{name}\t{}{}", scope.name(), if *revoked { " (revoked)" } else { "" })
     })
 }
+
+/// A line for `cluster status`.
+pub(super) fn describe_room(Room { kept_bytes, granted_bytes, free_bytes }: Room) -> String {
+    let free = match free_bytes {
+        None => "no limit".to_owned(),
+        Some(free @ 0..) => format!("{} free", DecimalBytes(free.unsigned_abs())),
+        Some(free) => format!("{} lacking", DecimalBytes(free.unsigned_abs())),
+    };
+    format!("room: {} kept, {} granted, {free}\n", DecimalBytes(kept_bytes), DecimalBytes(granted_bytes))
+}
+
+pub(super) const RETENTION_PAUSED: &str = "No result expires, and no upload, until you run `assay cluster confirm`: the grid has \
+    started cold. If it was restored, first set the retention period and publish results again, as they were since the backup.";
 
 #[cfg(test)]
 mod tests {

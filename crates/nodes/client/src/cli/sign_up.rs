@@ -7,7 +7,11 @@ use assay_commitment::Hash;
 use assay_protocol::{ProjectField, network_of};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
-use super::{admin::find, output::Printer, show};
+use super::{
+    admin::find,
+    output::{Printer, count},
+    show,
+};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
@@ -132,7 +136,7 @@ impl RequestCommand {
             Self::Decline(selection) => {
                 let ids = ids(&selection.of(&pending)?);
                 client.decline_requests(&ids).await?;
-                output.print(&ids, format!("Declined {}.", show::count(ids.len() as u64, "request")))
+                output.print(&ids, format!("Declined {}.", count(ids.len() as u64, "request")))
             }
         }
     }
@@ -162,7 +166,7 @@ fn keep_share_of_each_address(requests: &mut Vec<&PendingRequest>, per_address: 
         *accounts <= per_address
     });
     if requests.len() < selected {
-        let passed_over = show::count((selected - requests.len()) as u64, "request");
+        let passed_over = count((selected - requests.len()) as u64, "request");
         eprintln!("Left {passed_over} pending, whose address has had its share. See --per-address.");
     }
 }

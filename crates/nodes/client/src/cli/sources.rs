@@ -1,6 +1,6 @@
 //! `assay job open`, `add` and `close`: one job's input from several machines.
 
-use std::{path::PathBuf, pin::pin, time::Duration};
+use std::{path::PathBuf, pin::pin};
 
 use assay_api::{Acknowledged, NewUpload};
 use assay_dataflow::JobId;
@@ -14,12 +14,9 @@ use super::{
     dataset::RoomArgs,
     output::{Printer, bytes_bar, interruptible},
     pipeline::GivenInput,
-    submit::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
+    submit_args::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
-use crate::JobRequest;
-
-/// A notary waits minutes for a bucket that does not answer, and the user should hear of it sooner.
-const SILENCE_MAX: Duration = Duration::from_secs(8);
+use crate::{JobRequest, params::SOURCE_SILENCE_MAX};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -90,7 +87,7 @@ impl Command {
             Self::Close { id, name, repeats } => {
                 let client = grid.connect()?;
                 let mut closing = pin!(client.close_sources(id, name, repeats.allow_repeats));
-                match timeout(SILENCE_MAX, &mut closing).await {
+                match timeout(SOURCE_SILENCE_MAX, &mut closing).await {
                     Ok(closed) => closed?,
                     Err(_) => {
                         eprintln!(

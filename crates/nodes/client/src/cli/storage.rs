@@ -10,7 +10,10 @@ use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 
-use super::{output::Printer, show};
+use super::{
+    output::{Printer, count},
+    show::{self, RETENTION_PAUSED},
+};
 use crate::{Client, Error};
 
 /// Deletes a job, or gives up the unfinished upload that has this id.
@@ -142,7 +145,7 @@ impl RetentionCommand {
         let retention = client.retention().await?;
         let text = match retention.seconds {
             None => "Results are kept until somebody deletes them.".into(),
-            Some(seconds) if seconds % DAY_S == 0 => expiry_rule(show::count(seconds / DAY_S, "day")),
+            Some(seconds) if seconds % DAY_S == 0 => expiry_rule(count(seconds / DAY_S, "day")),
             Some(seconds) => expiry_rule(humantime::format_duration(Duration::from_secs(seconds))),
         };
         output.print(&retention, if retention.paused { format!("{text} {RETENTION_PAUSED}") } else { text })
@@ -155,9 +158,6 @@ fn parse_period(text: &str) -> anyhow::Result<Duration> {
     ensure!(!units.any(|unit| unit == "m"), "m could mean months or minutes: write one of those in full");
     Ok(humantime::parse_duration(text)?)
 }
-
-pub(super) const RETENTION_PAUSED: &str = "No result expires, and no upload, until you run `assay cluster confirm`: the grid has \
-    started cold. If it was restored, first set the retention period and publish results again, as they were since the backup.";
 
 const DAY_S: u64 = 24 * 3600;
 

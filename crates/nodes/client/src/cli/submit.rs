@@ -2,29 +2,27 @@
 
 mod samples;
 
-use std::{num::NonZero, path::PathBuf, thread};
+use std::path::PathBuf;
 
 use anyhow::anyhow;
-use assay_api::{Acknowledged, Submission};
+use assay_api::Acknowledged;
 use assay_dataflow::JobId;
 use assay_program::Catalog;
-use assay_tidewater::{Params, plan::Overrides};
+use assay_tidewater::plan::Overrides;
 use clap::{builder::Resettable, value_parser};
 
 use super::{
     UsageError,
     connect::GridArgs,
     dataset::{self, RoomArgs},
-    job,
     output::{Printer, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, SheetArgs},
     risk::{Inherited, RiskArgs},
     show,
+    submit_args::{KmerArgs, ReadArgs, parse_name},
+    wait::{ensure_finalized, wait},
 };
-use crate::{
-    Client, JobPlanner, JobRequest, LocalFile, ReadOptions, TidewaterPlanner, UnfinishedUpload, repeats,
-    submit::is_outage,
-};
+use crate::{Client, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, submit::is_outage};
 
 /// It is no doc comment, because rustdoc would take its table for code.
 const FILES_HELP: &str = "\
@@ -77,61 +75,6 @@ pub struct Submit {
     /// Tasks that build the graph
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     graph_tasks: Option<u32>,
-}
-
-#[derive(clap::Args)]
-pub struct ReadArgs {
-    /// How many threads read the files [default: one for each core]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZero<usize>>,
-    /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
-    // It saves about 0.7 ns a base, for an upload that the client's CPU limits. It is off because a receipt without checksums
-    // cannot be matched to its files (`journal/seal-loops.md`).
-    #[arg(long)]
-    no_checksums: bool,
-    #[command(flatten)]
-    repeats: RepeatArgs,
-}
-
-#[derive(clap::Args)]
-pub struct RepeatArgs {
-    /// Count a file each time that it is given. Without this, a file that is given twice is refused
-    #[arg(long)]
-    pub allow_repeats: bool,
-}
-
-impl RepeatArgs {
-    pub fn check(&self, files: &[LocalFile]) -> anyhow::Result<()> {
-        if self.allow_repeats { Ok(()) } else { repeats::check_paths(files) }
-    }
-}
-
-impl ReadArgs {
-    pub fn options(&self) -> ReadOptions {
-        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
-    }
-}
-
-#[derive(clap::Args)]
-pub struct KmerArgs {
-    /// The length of a k-mer: odd, from 11 to 31
-    #[arg(short, long, default_value_t = Params::default().k)]
-    k: u32,
-    /// Leave k-mers seen less often than this out of the graph
-    #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
-    min_count: u64,
-    /// Count a base of a lower quality as N (Phred+33). Bases without qualities, as in FASTA, are all kept
-    #[arg(long, value_name = "Q", default_value_t = Params::default().min_quality)]
-    min_quality: u8,
-}
-
-impl KmerArgs {
-    pub fn params(&self) -> Result<Params, UsageError> {
-        Params::new(self.k, self.min_count)
-            .and_then(|params| params.with_min_quality(self.min_quality))
-            .map_err(|bad| UsageError(bad.to_string()))
-    }
 }
 
 /// What tells one job of a command from another.
@@ -234,16 +177,6 @@ impl Submit {
     }
 }
 
-/// The grid would refuse a bad name too, but only after the whole upload.
-pub(super) fn parse_name(text: &str) -> Result<String, String> {
-    if JobId::parse_whole(text).is_some() {
-        return Err("16 hexadecimal digits would be taken for a job's id; add a word".into());
-    }
-    let bytes_max = Submission::NAME_BYTES_MAX;
-    let is_valid = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
-    is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
-}
-
 /// What to say of a job that a key has found.
 async fn fate_of_earlier(client: &Client, id: JobId) -> String {
     match client.status(id).await.ok().and_then(|status| status.failure) {
@@ -262,11 +195,11 @@ async fn wait_for(client: &Client, id: JobId, output: Printer) -> anyhow::Result
     if !output.json {
         output.print(&id, id.to_string())?;
     }
-    let status = job::wait(client, &id.to_string()).await?;
+    let status = wait(client, &id.to_string()).await?;
     if output.json {
         output.print(&status, "")?;
     } else if status.failure.is_none() {
         eprintln!("{}", show::headline(&status));
     }
-    job::ensure_finalized(&status)
+    ensure_finalized(&status)
 }

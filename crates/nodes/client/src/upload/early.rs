@@ -17,11 +17,10 @@ use tokio::time::{sleep, timeout};
 use super::SignedAck;
 use crate::{
     Client, TidewaterPlanner,
+    params::PARTS_TOLD_EVERY,
     plan::{InputSample, bases, narrow, pipes},
 };
 
-/// How often the coordinators are told of new parts. An upload that ends sooner would gain nothing.
-const TOLD_EVERY: Duration = Duration::from_secs(1);
 /// The most parts that they are told of at once. Checking their signatures takes a fifth of a second.
 const PARTS_AT_ONCE_MAX: usize = 4096;
 
@@ -79,7 +78,7 @@ impl EarlyWork<'_> {
         let mut begun = self.upload.early.as_ref().map(|early| early.pipeline.clone());
         let telling = async {
             loop {
-                sleep(TOLD_EVERY).await;
+                sleep(PARTS_TOLD_EVERY).await;
                 if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), false) {
                     self.tell(&plan, &mut begun).await;
                 }
@@ -95,7 +94,7 @@ impl EarlyWork<'_> {
                 while self.tell(&plan, &mut begun).await {}
             } else if begun.is_some() {
                 // The submission follows at once, and has them all. They only need not wait while it is checked.
-                let _ = timeout(TOLD_EVERY, self.tell(&plan, &mut begun)).await;
+                let _ = timeout(PARTS_TOLD_EVERY, self.tell(&plan, &mut begun)).await;
             }
         }
         Ok((saved, begun))

@@ -8,16 +8,12 @@ use std::time::Duration;
 
 use tokio::{sync::watch, time::Instant};
 
+use crate::params::{QUICK_SAVE, STEADY_SAVE};
+
 /// The narrow window. A wide window allows this much for each notary.
 const NARROW: PartsAndBytes = PartsAndBytes { parts: 16, bytes: 256 << 20 };
 /// At 64 MiB a part this keeps 32 cores busy, which tally 20 Gbit/s.
 const NOTARIES_COUNTED_MAX: usize = 8;
-/// A part that is saved within this time is quick. It is below the 5 s after which a notary spills a part to a
-/// scratch file.
-const QUICK: Duration = Duration::from_secs(4);
-/// Small parts may be many for as long as they are saved within this time. With few, some notaries' links stand idle while parts
-/// queue at the others.
-const STEADY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default)]
 struct PartsAndBytes {
@@ -53,7 +49,8 @@ impl UploadWindow {
     pub async fn admit(self, bytes: usize) -> InFlight {
         let has_room = |&WindowState { in_flight, last_took }: &WindowState| {
             let times = |limit| if last_took.is_some_and(|took| took < limit) { self.notaries } else { 1 };
-            in_flight.parts < NARROW.parts * times(STEADY) && in_flight.bytes < NARROW.bytes * times(QUICK)
+            in_flight.parts < NARROW.parts * times(STEADY_SAVE)
+                && in_flight.bytes < NARROW.bytes * times(QUICK_SAVE)
         };
         self.state.subscribe().wait_for(has_room).await.expect("we hold a sender");
         self.state.send_modify(|WindowState { in_flight, .. }| {
@@ -85,7 +82,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_window_is_wide_only_while_parts_are_saved_quickly() {
-        for (part_bytes, narrow, too_slow) in [(1 << 20, 16, STEADY), (64 << 20, 4, QUICK)] {
+        for (part_bytes, narrow, too_slow) in [(1 << 20, 16, STEADY_SAVE), (64 << 20, 4, QUICK_SAVE)] {
             let (window, parts) = (UploadWindow::new(3), &mut Vec::new());
             assert_eq!(fill(&window, parts, part_bytes), narrow);
             parts.pop();

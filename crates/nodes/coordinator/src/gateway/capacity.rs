@@ -5,18 +5,21 @@
 //!
 //! Each try costs a handshake, and far more workers may wait than are in. So each is given its own time to come back, and the
 //! tries stay few however many wait. Those who were at work just now, and may hold outputs, come back at once.
+//!
+//! A surge's first tries alone would take the cores from the sessions. So newcomers beyond that pace get no handshake at all.
 
 use std::{
     sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use assay_commitment::NodeId;
 use assay_https::{Caller, Later};
-use assay_liveness::{BACKOFF_MAX, PUT_OFF_MAX};
+use assay_limits::TokenBucket;
+use assay_liveness::{BACKOFF_MAX, LEASE, PUT_OFF_MAX};
 use axum::{
     extract::{Request, State},
     middleware::Next,
@@ -24,7 +27,7 @@ use axum::{
 };
 
 use super::Gateway;
-use crate::shared::Shared;
+use crate::{params::RETURN_GAP, shared::Shared};
 
 /// How many callers may be waiting to be admitted.
 pub(super) const JOINS_MAX: usize = 512;
@@ -33,14 +36,47 @@ pub(super) const JOINS_MAX: usize = 512;
 const FILES_RESERVED: u64 = 4096;
 /// Room for a whole fleet of four times the target size, should the other gateways be down. That is about 3 GB.
 const SESSIONS_MAX: u64 = 120_000;
-/// The time between waiting workers' returns. Fifty a second fill places far faster than churn frees them.
-const RETURN_GAP: Duration = Duration::from_millis(20);
+/// So many newcomers may come to a full coordinator together, and each still be given its time. It is well below the 512
+/// connections that they share with everybody else.
+const NEWCOMERS_AT_ONCE: u32 = 200;
 
 /// The bound on this gateway's sessions.
 pub(super) struct Capacity {
     sessions_max: usize,
     has_said_full: AtomicBool,
     returns: Mutex<Returns>,
+    newcomers: Mutex<NewcomerPace>,
+    /// When the first newcomer found this coordinator's ledger current.
+    current_since: OnceLock<Instant>,
+    /// How many newcomers have come during the first lease after that.
+    early_newcomers: AtomicUsize,
+}
+
+/// The handshakes that a full coordinator spends on newcomers.
+struct NewcomerPace(TokenBucket);
+
+impl NewcomerPace {
+    fn new() -> Self {
+        Self(TokenBucket::new(1.0 / RETURN_GAP.as_secs_f64(), NEWCOMERS_AT_ONCE.into()))
+    }
+
+    fn admit(&mut self) -> bool {
+        let is_admitted = self.0.balance() >= 1.0;
+        if is_admitted {
+            self.0.spend(1.0);
+        }
+        is_admitted
+    }
+}
+
+impl Gateway {
+    /// Whether a worker that has had no session, and holds nothing, is put off before its handshake. If so, it is counted.
+    pub fn sheds_newcomer(&self) -> bool {
+        let is_full = self.sessions().by_id.len() >= self.capacity.sessions_max;
+        let sheds = is_full && !self.capacity.newcomers.lock().unwrap().admit();
+        self.shared.metrics.dials_put_off.inc_by(sheds.into());
+        sheds
+    }
 }
 
 /// The latest time at which a waiting worker has been told to come back.
@@ -70,7 +106,33 @@ impl Capacity {
             sessions_max: sessions_max as usize,
             has_said_full: AtomicBool::new(false),
             returns: Mutex::new(Returns(Instant::now())),
+            newcomers: Mutex::new(NewcomerPace::new()),
+            current_since: OnceLock::new(),
+            early_newcomers: AtomicUsize::new(0),
         }
+    }
+
+    /// After a restart the ledger may be any amount behind, and cannot yet tell a newcomer from a worker that holds outputs.
+    async fn catch_up(&self, shared: &Shared, worker: NodeId) {
+        if self.current_since.get().is_none()
+            && !was_at_work(shared, worker)
+            && shared.replica.read(|_| ()).await.is_ok()
+        {
+            self.current_since.get_or_init(Instant::now);
+        }
+    }
+
+    /// Whether a worker would take a place that is kept, after a restart, for this coordinator's share of those who were at work.
+    /// Until the ledger is current, every place is.
+    fn is_kept_from(&self, shared: &Shared, worker: NodeId) -> bool {
+        let Some(since) = self.current_since.get() else { return !was_at_work(shared, worker) };
+        if since.elapsed() > LEASE || was_at_work(shared, worker) {
+            return false;
+        }
+        let awaited = shared.replica.peek(|ledger| ledger.handover().accounts.len());
+        let roster = &shared.config.roster;
+        let kept = (awaited + roster.notaries.len()).div_ceil(roster.coordinators.len());
+        awaited > 0 && self.early_newcomers.fetch_add(1, Relaxed) + kept >= self.sessions_max
     }
 }
 
@@ -90,13 +152,21 @@ fn open_files_max() -> u64 {
 
 /// Answers "later" to a worker for which there is no room. There is always room for a notary, and for a worker that
 /// replaces its own session.
+///
+/// Callers that have passed this check when the last place is taken still get sessions: about twice [`JOINS_MAX`] at most, half
+/// queued and half being admitted. Their files are open already, out of [`FILES_RESERVED`], and no newcomer follows them
+/// until the sessions are below the bound again.
 pub(super) async fn put_off_if_full(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
     request: Request,
     next: Next,
 ) -> Response {
-    let Capacity { sessions_max, has_said_full, returns } = &gateway.capacity;
+    if gateway.shared.config.roster.is_notary(caller.id) {
+        return next.run(request).await;
+    }
+    gateway.capacity.catch_up(&gateway.shared, caller.id).await;
+    let Capacity { sessions_max, has_said_full, returns, .. } = &gateway.capacity;
     let (sessions, has_one) = {
         let sessions = gateway.sessions();
         (sessions.by_id.len(), sessions.by_runner.contains_key(&caller.id))
@@ -104,10 +174,11 @@ pub(super) async fn put_off_if_full(
     if sessions < sessions_max / 10 * 9 {
         has_said_full.store(false, Relaxed);
     }
-    if sessions < *sessions_max || has_one || gateway.shared.config.roster.is_notary(caller.id) {
+    let has_room = || sessions < *sessions_max && !gateway.capacity.is_kept_from(&gateway.shared, caller.id);
+    if has_one || has_room() {
         return next.run(request).await;
     }
-    if !has_said_full.swap(true, Relaxed) {
+    if sessions >= *sessions_max && !has_said_full.swap(true, Relaxed) {
         tracing::warn!(
             "this coordinator is full, with {sessions} sessions, and turns workers away. Raise its limit on open \
              files (LimitNOFILE), or add coordinators"
@@ -153,6 +224,15 @@ mod tests {
     fn however_many_workers_wait_few_try_in_a_second() {
         assert!((2900..=3100).contains(&busiest_minute(30_000)));
         assert!(busiest_minute(1_000_000) < 60 * 600);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn of_a_surge_only_the_first_few_get_a_handshake_and_then_fifty_a_second() {
+        let mut pace = NewcomerPace::new();
+        let mut admitted = || (0..5000).filter(|_| pace.admit()).count();
+        assert_eq!(admitted(), 200);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(admitted(), 50);
     }
 
     #[test]

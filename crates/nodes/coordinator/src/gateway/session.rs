@@ -36,11 +36,10 @@ use super::{
 };
 use crate::{
     link::{SessionId, Up},
+    params::JOIN_TIMEOUT,
     shared::unix_time,
 };
 
-/// The time that an unknown peer has to send its `Join` and, if it is refused, to read why.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
 /// Workers' frames beyond this size wait for a shared pool of memory, which hostile workers can exhaust. So it is above

@@ -1,9 +1,8 @@
 //! Keeping a link to whoever leads, and passing on what comes down it.
 
-use std::{io, time::Duration};
+use std::io;
 
 use assay_https::{Client, Error, encode_frame};
-use assay_liveness::HEARTBEATS_MISSED_MAX;
 use assay_protocol::{Roster, ToRunner};
 use tokio::time::{Instant, timeout};
 
@@ -13,13 +12,9 @@ use super::{
 };
 use crate::{
     link::{self, Down, GatewayEnd, LeaderInbox, Up},
+    params::{DIAL_TIMEOUT, ELECTION_MAX, REDIAL_PAUSE},
     shared::Shared,
 };
-
-const DIAL_TIMEOUT: Duration = link::HEARTBEAT.saturating_mul(HEARTBEATS_MISSED_MAX);
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
-/// Longer than an election. After it we are probably cut off, and our runners are better served elsewhere.
-const LEADERLESS_MAX: Duration = Duration::from_secs(5);
 
 pub(super) async fn maintain(gateway: &Gateway, client: &Client, inbox: &LeaderInbox) {
     tokio::join!(follow_leaders(gateway, client, inbox), shed_sessions_while_leaderless(gateway));
@@ -70,7 +65,7 @@ async fn link_to(
 }
 
 async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) {
-    // A leader greets a link with its view. Until then, no runner is asked for an inventory.
+    // A leader greets a link with an empty view. Until then, no runner is asked for an inventory.
     let Some(greeting) = receive.recv().await else { return };
     deliver(gateway, greeting);
     let Shared { config, build, .. } = &*gateway.shared;
@@ -122,7 +117,7 @@ async fn shed_sessions_while_leaderless(gateway: &Gateway) {
     let mut uplinks = gateway.uplink.subscribe();
     while uplinks.wait_for(Option::is_none).await.is_ok() {
         let relinked = async { uplinks.wait_for(Option::is_some).await.is_ok() };
-        if timeout(LEADERLESS_MAX, relinked).await.is_err() {
+        if timeout(ELECTION_MAX, relinked).await.is_err() {
             gateway.sessions().by_id.values().for_each(|session| session.end(CloseReason::Leaderless));
         }
     }

@@ -4,9 +4,9 @@
 //! which scope it needs and none can forget to ask. One linearizable read serves both the check and the answer.
 //! A body may come long after its head, so the ledger checks the token again when it applies an [order](super::order).
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use assay_api::{Cause, EditTag, Problem};
+use assay_api::{Cause, EDIT_HEADER, EditTag, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_ledger::{Ledger, Scope};
@@ -16,11 +16,8 @@ use axum::{
     http::{HeaderMap, header::AUTHORIZATION, request::Parts},
 };
 
-use super::order::edit_tag;
-use crate::{rotation, shared::Shared};
-
-/// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
-const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
+use super::invalid;
+use crate::{params::DIAGNOSIS_TIMEOUT, rotation, shared::Shared};
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
@@ -212,4 +209,10 @@ pub fn scope_stored(scope: assay_api::Scope) -> Scope {
         assay_api::Scope::Submit => Scope::Submit,
         assay_api::Scope::Admin => Scope::Admin,
     }
+}
+
+pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> {
+    let Some(value) = headers.get(EDIT_HEADER) else { return Ok(None) };
+    let tag = value.to_str().ok().and_then(|text| text.parse().ok());
+    tag.map(Some).ok_or_else(|| invalid("the header Assay-Edit takes two numbers; see /v1/edits"))
 }

@@ -8,10 +8,10 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use assay_api::{Cause, Problem};
+use assay_liveness::LEASE;
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
     extract::{Request, State},
@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use super::{SUBMISSION_BYTES_MAX, auth};
-use crate::shared::Shared;
+use crate::{params::TOKEN_CHECK_PERIOD, shared::Shared};
 
 /// Shorter bodies are not counted, so that nobody can keep out an operator's command. A full port has 768 of them.
 const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
@@ -35,9 +35,7 @@ const SUBMITTER_BYTES_MAX: usize = SUBMISSION_BYTES_MAX + (32 << 20);
 const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
 /// What a submitter may hold whatever the others do: a submission of 40,000 parts. Only the operator can add submitters.
 const ASSURED_BYTES: usize = 16 << 20;
-const SILENCE_MAX: Duration = Duration::from_secs(30);
 const REPLY_CHUNK_BYTES: usize = 64 << 10;
-const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The bytes that each submitter's requests hold.
 #[derive(Clone, Default)]
@@ -117,7 +115,7 @@ pub(super) async fn limit(
     let (share, (head, body)) = (Arc::new(Mutex::new(Share::of(budget))), request.into_parts());
     let reading = (body.into_data_stream(), share.clone(), shared, head.headers.clone());
     let counted = stream::try_unfold(reading, async |(mut body, share, shared, headers)| {
-        let verdict = match timeout(SILENCE_MAX, body.next()).await {
+        let verdict = match timeout(LEASE, body.next()).await {
             Ok(None) => return Ok(None),
             Ok(Some(Ok(bytes))) => {
                 share.lock().unwrap().count(bytes.len(), &shared, &headers).map(|()| bytes)

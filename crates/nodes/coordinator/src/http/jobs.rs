@@ -24,9 +24,11 @@ use super::{
     lookup::{find, find_to_change},
     report,
 };
-use crate::shared::{Shared, unix_time};
+use crate::{
+    params::STATUS_WAIT_MAX,
+    shared::{Shared, unix_time},
+};
 
-const WAIT_MAX: Duration = Duration::from_secs(30);
 /// About 100 kB of a list, and a millisecond of work.
 const STATUSES_AT_ONCE: usize = 100;
 
@@ -67,7 +69,8 @@ pub async fn status(
     let job = if query.to_change { find_to_change(&ledger, &caller, &id) } else { find(&ledger, &id) }?;
     let id = job.id;
     if job.ending.is_none() && query.wait_ms > 0 {
-        let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, id)).await;
+        let _or_not =
+            timeout(Duration::from_millis(query.wait_ms).min(STATUS_WAIT_MAX), ended(&shared, id)).await;
         ledger = auth::read(&shared).await?;
     }
     let job = find(&ledger, &id.to_string())?;

@@ -1,15 +1,14 @@
 //! How a token's request reaches the log: as an [`Order`], which the ledger refuses if it comes too late.
 
-use assay_api::{Cause, EDIT_HEADER, EditTag, Edits, Problem};
+use assay_api::{Cause, EditTag, Edits, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_ledger::{Action, Command, Order, Outcome, Refusal};
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{Json, extract::State};
 
 use super::{
     Api, JsonReply,
     auth::{Reader, Submitter},
-    invalid,
     lookup::find_to_change,
     refused, unproposed,
 };
@@ -23,12 +22,6 @@ pub async fn edits(State(shared): Api, Reader(ledger): Reader) -> JsonReply<Edit
         return Err(Cause::Unavailable.because("the grid has just started; try again in a moment"));
     }
     Ok(Json(Edits { mark: ledger.edit_mark() }))
-}
-
-pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> {
-    let Some(value) = headers.get(EDIT_HEADER) else { return Ok(None) };
-    let tag = value.to_str().ok().and_then(|text| text.parse().ok());
-    tag.map(Some).ok_or_else(|| invalid("the header Assay-Edit takes two numbers; see /v1/edits"))
 }
 
 /// A body may come long after its head, and the root token may have been replaced in between.

@@ -4,8 +4,6 @@
 //! longer, but the first command after a lull never waits. The queues need no bound of their own: the scheduler has
 //! at most one proposal open for each attempt, draw or audit.
 
-use std::time::Duration;
-
 use assay_ledger::{Command, Outcome};
 use assay_scheduler::ProposalId;
 use tokio::{
@@ -13,16 +11,15 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::shared::Shared;
+use crate::{params::PROPOSAL_GAP, shared::Shared};
 
 /// An answer is about 400 bytes. At 10 ms a commit, this allows 200,000 commands a second.
 const BATCH_COMMANDS_MAX: usize = 2048;
 /// Far below what the log takes, even with one more command of the largest size.
 const BATCH_BYTES: usize = 1 << 20;
 /// A commit costs three coordinators milliseconds of CPU, however little it holds. So batches smaller than this
-/// start at least `GAP` apart. The bound on size keeps the gap from slowing a grid whose tasks are very short.
+/// start at least `PROPOSAL_GAP` apart. The bound on size keeps the gap from slowing a grid whose tasks are very short.
 const FEW_COMMANDS: usize = 32;
-const GAP: Duration = Duration::from_millis(25);
 
 pub(super) type Decisions = Vec<(ProposalId, Option<Outcome>)>;
 
@@ -34,7 +31,7 @@ pub(super) async fn run(
     let mut not_before = Instant::now();
     while let Some(first) = queue.recv().await {
         let ((proposals, commands), bytes) = fill_batch(first, &mut queue, not_before).await;
-        not_before = Instant::now() + GAP;
+        not_before = Instant::now() + PROPOSAL_GAP;
         let outcomes = shared.replica.propose_many(commands).await;
         match &outcomes {
             Ok(outcomes) => {

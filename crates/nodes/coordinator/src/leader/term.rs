@@ -26,11 +26,9 @@ use super::{
 use crate::{
     heartbeat::heartbeat_of_whole_fleet,
     link::NewLink,
+    params::{TICK, VIEW_PERIOD},
     shared::{Replicated, Shared, View, unix_time},
 };
-
-const TICK: Duration = Duration::from_millis(50);
-const VIEW_PERIOD: Duration = Duration::from_millis(200);
 
 /// Leads until it is dropped, or until it has missed changes to the ledger.
 pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receiver<NewLink>) -> Lagged {
@@ -44,6 +42,7 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
         let start = TermStart { term, predecessors, seed: rand::random(), unix_time: unix_time() };
         let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
         scheduler.expect_notaries(ours.config.roster.notaries.len());
+        tracing::info!("the scheduler has taken on the running jobs");
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };

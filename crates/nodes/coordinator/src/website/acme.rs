@@ -20,18 +20,13 @@ use instant_acme::{
 use tokio::time::{sleep, timeout};
 
 use super::{WebsiteConfig, certificate};
-use crate::shared::{Shared, unix_time};
+use crate::{
+    params::{ACME_BACKOFF_FIRST, ACME_BACKOFF_MAX, ACME_CHECK_PERIOD, ACME_ORDER_TIMEOUT, ACME_PAUSE_MAX},
+    shared::{Shared, unix_time},
+};
 
-const CHECK_PERIOD: Duration = Duration::from_secs(1);
-const ORDER_TIMEOUT: Duration = Duration::from_secs(300);
 const POLLING: RetryPolicy = RetryPolicy::new().timeout(Duration::from_secs(120));
-/// The waits after failures are 15 s, then 1, 4, 16 and 60 minutes. Let's Encrypt allows five failures an hour, and ten new
-/// accounts in three hours.
-const BACKOFF_FIRST: Duration = Duration::from_secs(15);
 const BACKOFF_FACTOR: u32 = 4;
-const BACKOFF_MAX: Duration = Duration::from_secs(3600);
-/// Let's Encrypt's longest limits are by the week.
-const PAUSE_MAX: Duration = Duration::from_secs(7 * 86_400);
 /// Bounds what an authority can put in the ledger. A chain of three is about 5 kB.
 const CHAIN_BYTES_MAX: usize = 64 << 10;
 
@@ -42,29 +37,29 @@ pub(crate) async fn keep_renewed(shared: &Shared) {
 }
 
 async fn keep_ordering(shared: &Shared, config: &WebsiteConfig) {
-    let mut backoff = BACKOFF_FIRST;
-    let pause = Arc::new(Pause::of_at_most(PAUSE_MAX));
+    let mut backoff = ACME_BACKOFF_FIRST;
+    let pause = Arc::new(Pause::of_at_most(ACME_PAUSE_MAX));
     loop {
-        sleep(CHECK_PERIOD).await;
+        sleep(ACME_CHECK_PERIOD).await;
         if shared
             .replica
             .peek(|ledger| ledger.acme().certificate.as_ref().is_some_and(|it| is_current(it, config)))
         {
             continue;
         }
-        match timeout(ORDER_TIMEOUT, renew(shared, config, &pause))
+        match timeout(ACME_ORDER_TIMEOUT, renew(shared, config, &pause))
             .await
             .unwrap_or_else(|late| Err(late.into()))
         {
             Ok(()) => {
                 tracing::info!(domain = config.domain, "the public page has a new certificate");
-                backoff = BACKOFF_FIRST;
+                backoff = ACME_BACKOFF_FIRST;
             }
             Err(why) => {
                 let retry_in = backoff.max(pause.left());
                 tracing::error!(domain = config.domain, ?retry_in, "cannot get a certificate: {why:#}");
                 sleep(retry_in).await;
-                backoff = BACKOFF_MAX.min(backoff * BACKOFF_FACTOR);
+                backoff = ACME_BACKOFF_MAX.min(backoff * BACKOFF_FACTOR);
             }
         }
     }
@@ -105,13 +100,13 @@ async fn renew(shared: &Shared, config: &WebsiteConfig, pause: &Arc<Pause>) -> a
 
 /// Release 0.3.0 kept its account in the ledger, so that key is on old disks and in backups.
 async fn deactivate_stored_account(shared: &Shared, config: &WebsiteConfig) {
-    sleep(CHECK_PERIOD).await;
+    sleep(ACME_CHECK_PERIOD).await;
     while let Some(stored) = shared.replica.peek(|ledger| ledger.acme().account.clone()) {
-        let deactivating = timeout(ORDER_TIMEOUT, deactivate(shared, config, stored));
+        let deactivating = timeout(ACME_ORDER_TIMEOUT, deactivate(shared, config, stored));
         if let Err(why) = deactivating.await.unwrap_or_else(|late| Err(late.into())) {
             tracing::warn!("cannot deactivate the ACME account of an earlier release: {why:#}");
         }
-        sleep(BACKOFF_MAX).await;
+        sleep(ACME_BACKOFF_MAX).await;
     }
 }
 

@@ -18,22 +18,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use assay_dataflow::JobId;
 
-/// How long it takes for the use of a core to count half as much.
-const HALF_LIFE: Duration = Duration::from_secs(10);
+use crate::params::{HALF_LIFE, TENURE};
+
 /// An idle job is forgotten once its load is below this many cores.
 const NEGLIGIBLE_LOAD: f64 = 1e-3;
 /// A job counts its own slots twice, once as its submitter's. So it takes three for each core to let it use them all.
 const SLOTS_PER_CORE: u32 = 3;
 /// So that several submitters fit on a notary with one core.
 const EXTRA_SLOTS: u32 = 4;
-
-/// A submitter's only computation is displaced no sooner than this after its start.
-const TENURE: Duration = Duration::from_secs(10);
 
 /// Names a computation. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -259,6 +256,8 @@ impl RunQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::{super::TIME_SLICE, *};
 
     /// A queue in virtual time, whose computations never end.

@@ -8,10 +8,7 @@
 //! A *slot* here is a position in the task's list of inputs. A *column* is the same entry of many tables, which one query
 //! to a notary returns.
 
-use std::{
-    io,
-    time::{Duration, Instant},
-};
+use std::{io, time::Instant};
 
 use assay_commitment::{PieceRef, Root};
 use assay_dataflow::TaskId;
@@ -20,12 +17,9 @@ use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     error::StepError,
+    params::QUERY_GAP,
     transfer::{BATCH_MAX, Partition, PeerClient},
 };
-
-/// While mappers are still finishing one by one, a reducer asks about them at most this often, on average over the
-/// partitions. For 2,000 reducers that is 8,000 queries a second, shared among the notaries.
-const QUERY_GAP: Duration = Duration::from_millis(250);
 
 /// An output whose table only notaries can look into.
 #[derive(Clone, Copy)]

@@ -8,25 +8,19 @@
 //! already full. So each open request also keeps room for one window in what the limit has left of the last
 //! ten seconds, and requests slow down while there is none.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use assay_limits::{RateLimiter, TokenBucket};
 use tokio::{sync::Mutex, time::Instant};
 
 use super::download_pacer::DownloadPacer;
+use crate::params::{DOWNLINK_BURST, UNUSED_CREDIT_MAX};
 
 /// A request is charged for at most this much of its reply, which is QUIC's window under the lowest limit.
 const UNPACED_BYTES_MAX: u64 = 32 << 10;
-/// How far requests may run ahead of the limit, and the wire ahead of what has been paid for.
-const BURST: Duration = Duration::from_millis(200);
-/// A holder that has this much of the reader's line in unused credit gets no more. It must exceed any round trip.
-const UNUSED_CREDIT_MAX: Duration = assay_fetch::params::HEDGE_DELAY;
 /// Once the wire is further ahead, or has no room for the replies that are awaited, requests slow down by this factor.
 /// They never stop, or a stranger's flood or a few silent holders could stop them.
 const SLOWDOWN: f64 = 3.0;
@@ -49,7 +43,7 @@ pub struct Downlink {
 
 impl From<RateLimiter> for Downlink {
     fn from(limiter: RateLimiter) -> Self {
-        let requests = TokenBucket::of_time(BURST).into();
+        let requests = TokenBucket::of_time(DOWNLINK_BURST).into();
         Self {
             limiter,
             line: DownloadPacer::default(),
@@ -74,7 +68,7 @@ impl Downlink {
         let bytes = bytes.min(UNPACED_BYTES_MAX);
         let awaited_bytes = self.awaited_bytes.fetch_add(bytes, Relaxed) + bytes;
         if let Some(rate) = self.limiter.target_bytes_per_second() {
-            let is_ahead = self.limiter.deficit() > BURST
+            let is_ahead = self.limiter.deficit() > DOWNLINK_BURST
                 || self.limiter.spare_bytes().is_some_and(|spare_bytes| spare_bytes < awaited_bytes);
             let slowdown = if is_ahead { SLOWDOWN } else { 1.0 };
             self.requests.lock().unwrap().spend(bytes as f64 / rate as f64 * slowdown);
@@ -84,10 +78,10 @@ impl Downlink {
 
     /// How far one holder may send ahead of what has been read, if there is a limit or the line's rate is known.
     ///
-    /// Under a limit, all transfers share one [`BURST`]. The transport's windows cannot do that: each transfer has a whole one, and
+    /// Under a limit, all transfers share one [`DOWNLINK_BURST`]. The transport's windows cannot do that: each transfer has a whole one, and
     /// they keep the size that they had at the start.
     pub fn unused_credit_bytes_max(&self) -> Option<u64> {
-        let burst_bytes = |rate: u64| (rate as f64 * BURST.as_secs_f64()) as u64;
+        let burst_bytes = |rate: u64| (rate as f64 * DOWNLINK_BURST.as_secs_f64()) as u64;
         let share =
             |rate| (burst_bytes(rate) / self.transfers.load(Relaxed).max(1) as u64).max(UNPACED_BYTES_MAX);
         self.limiter
@@ -144,7 +138,7 @@ impl Drop for DownlinkShare<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
+    use std::{ops::Range, time::Duration};
 
     use assay_limits::{LinkDirection, WireBytes};
 

@@ -8,7 +8,6 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use assay_commitment::NodeId;
@@ -17,10 +16,8 @@ use assay_p2p::Connection;
 use assay_protocol::Peer;
 use tokio::time::Instant;
 
-use crate::{Limits, setup::CONNECTION_BYTES_MAX};
+use crate::{Limits, params::CONNECTION_IDLE_MAX, setup::CONNECTION_BYTES_MAX};
 
-/// By then an idle connection's pings have cost as much as a dial. It matters if neither end hears that the job has ended.
-const IDLE_MAX: Duration = Duration::from_secs(600);
 /// A peer has one connection. It may also have older ones that are still finishing, or that it lost in a crash.
 const CONNECTIONS_PER_PEER_MAX: usize = 4;
 
@@ -162,7 +159,7 @@ impl Connections {
         self.0.lock().unwrap().entry(connection).is_none_or(|entry| match entry.state {
             State::New => true,
             State::Busy(_) => false,
-            State::Kept(since) => since.elapsed() > IDLE_MAX,
+            State::Kept(since) => since.elapsed() > CONNECTION_IDLE_MAX,
         })
     }
 }

@@ -15,15 +15,13 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::links::PeerLink;
+use crate::{
+    links::PeerLink,
+    params::{INTRODUCTION_TIME, PROBING_LASTS},
+};
 
 /// Where a notary tells any node the time since it started.
 pub const CLOCK_PATH: &str = "/clock";
-
-/// Probes go on for this long after the last transfer, so that some of them find the line empty.
-const PROBING_LASTS: Duration = Duration::from_secs(2);
-/// An introducer that can be reached at all has usually answered by this time.
-const INTRODUCTION_TIME: Duration = Duration::from_millis(400);
 
 /// Moves the link's two rates for ever. `https` must be used for nothing else, so that no probe waits for a connection.
 pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notaries: &[Peer]) {

@@ -3,11 +3,10 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
-/// An unused entry is dropped after one or two of these. That is long enough for a task's next request to the same holder.
-pub(crate) const LINGER: Duration = Duration::from_secs(4);
+use crate::params::LINGER;
+
 /// With this many entries, none lingers.
 const CROWDED: usize = 512;
 

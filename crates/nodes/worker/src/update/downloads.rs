@@ -21,13 +21,11 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::{Error, release::Proof};
+use crate::params::{DOWNLOAD_RETRY_MAX, DOWNLOAD_RETRY_MIN};
 
 const CURRENT: &str = "current";
 const ATTEMPTS: &str = "attempts.json";
 const PARTIAL: &str = "download.partial";
-/// The wait before the same version is downloaded again. It doubles with each attempt.
-const RETRY_MIN: Duration = Duration::from_secs(10 * 60);
-const RETRY_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The programs that a worker has downloaded.
 pub(super) struct Downloads(PathBuf);
@@ -178,7 +176,7 @@ fn proof_name(version: &Version) -> String {
 }
 
 fn retry_delay(attempts: u32) -> Duration {
-    RETRY_MIN.saturating_mul(2u32.saturating_pow(attempts.saturating_sub(1))).min(RETRY_MAX)
+    DOWNLOAD_RETRY_MIN.saturating_mul(2u32.saturating_pow(attempts.saturating_sub(1))).min(DOWNLOAD_RETRY_MAX)
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::Stdio,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use assay_limits::RateLimiter;
@@ -31,8 +31,7 @@ use semver::Version;
 use tokio::{process::Command, time::timeout};
 pub use updater::Updater;
 
-/// A virus scanner may hold up a new program's first start.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::params::PROBE_TIMEOUT;
 
 /// Why a worker has not updated itself. Each message is shown to the PC's owner.
 #[derive(Debug, thiserror::Error)]

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::Error;
+use crate::params::{METADATA_TIMEOUT, PROGRAM_TIMEOUT};
 
 const CHECKSUMS: &str = "SHA256SUMS";
 /// While the release key is being changed, a release is signed with both the old and the new key.
@@ -29,9 +30,6 @@ const SIGNATURES: [&str; 3] = ["SHA256SUMS.minisig", "SHA256SUMS.minisig.2", "SH
 const METADATA_BYTES_MAX: u64 = 16 * 1024;
 /// A program takes about 65 MB.
 const PROGRAM_BYTES_MAX: u64 = 200_000_000;
-const METADATA_TIMEOUT: Duration = Duration::from_secs(60);
-/// The largest program takes 27 minutes at the lowest download limit that a worker accepts, 1 Mbit/s.
-const PROGRAM_TIMEOUT: Duration = Duration::from_secs(3600);
 const REDIRECTS_MAX: usize = 5;
 
 /// A release folder, and the keys that may sign what is in it.

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use assay_limits::RateLimiter;
@@ -13,10 +13,7 @@ use semver::Version;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Error, confirm, fetch_newer, verified_program};
-use crate::settings::Settings;
-
-/// A check costs the download site two small requests: 83 a second from 25,000 waiting workers.
-const CHECK_EVERY: Duration = Duration::from_secs(10 * 60);
+use crate::{params::UPDATE_CHECK_EVERY, settings::Settings};
 
 /// Gets a newer release while the grid says that this one is too old, if the owner allows it.
 pub struct Updater {
@@ -120,7 +117,7 @@ impl Updater {
     }
 
     fn fetch(&mut self) -> UpdateStep {
-        (self.next_check, self.failure) = (Instant::now() + CHECK_EVERY, None);
+        (self.next_check, self.failure) = (Instant::now() + UPDATE_CHECK_EVERY, None);
         let (dir, limiter) = (self.worker_dir.clone(), self.limiter.clone());
         UpdateStep::Fetching(AbortOnDropHandle::new(tokio::spawn(
             async move { fetch_newer(&dir, limiter).await },

@@ -11,7 +11,10 @@ use wasmparser::{Validator, WasmFeatures};
 use wasmtime::{Instance, Module, Store, Val};
 
 use super::*;
-use crate::{admit, compiler, rewrite};
+use crate::{
+    admit, compiler,
+    rewrite::{self, Counts},
+};
 
 const CANONICAL_32: u32 = 0x7fc0_0000;
 const CANONICAL_64: u64 = 0x7ff8_0000_0000_0000;
@@ -75,7 +78,7 @@ fn the_library_is_integer_code_that_touches_nothing_but_its_arguments() {
 
 fn instantiate(store: &mut Store<()>, wasm: &[u8]) -> Instance {
     let types = Validator::new_with_features(admit::FEATURES).validate_all(wasm).unwrap();
-    let rewritten = rewrite::rewrite(wasm, admit::Counts::of(types.as_ref())).unwrap();
+    let rewritten = rewrite::rewrite(wasm, Counts::of(types.as_ref())).unwrap();
     let module = Module::from_binary(store.engine(), &rewritten).unwrap();
     Instance::new(store, &module, &[]).unwrap()
 }

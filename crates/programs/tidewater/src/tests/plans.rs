@@ -301,6 +301,14 @@ fn the_planner_fits_the_input_and_the_fleet() {
 }
 
 #[test]
+fn the_most_shards_that_the_planner_gives_a_table_still_share_one_seal() {
+    let fleet = FleetSize { workers: 100, cores: 100, lines_per_link: 10, disk_bytes: Some(1 << 40) };
+    let pipeline = plan::draft(Params::default(), 47_000_000_000_000, fleet, Overrides::default()).pipeline;
+    assert_eq!(pipeline.stage(GRAPH).tasks / pipeline.stage(plan::SHUFFLE).tasks, 800);
+    assert!(pipeline.has_joint_seals(plan::SHUFFLE));
+}
+
+#[test]
 fn there_are_more_than_four_thousand_mappers_only_if_the_shuffle_needs_their_lines() {
     let mappers = [(25_000, 500), (25_000, 5000), (800, 2000)].map(|(workers, lines_per_link)| {
         let fleet = FleetSize { workers, cores: workers, lines_per_link, disk_bytes: None };

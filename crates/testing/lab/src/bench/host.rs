@@ -17,10 +17,12 @@ use assay_program::Catalog;
 use assay_protocol::{Assignment, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker};
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
+    net::TcpSocket,
     sync::Semaphore,
 };
 
@@ -152,6 +154,7 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
                 config.fault_hooks = Some(Arc::new(HostedWorkerHooks {
                     hooks,
                     attempts_at_once: attempts_at_once.clone(),
+                    address: address_of(number),
                     hold: attempt_hold(lab),
                     meter: meter.clone(),
                 }));
@@ -180,6 +183,7 @@ fn address_of(number: usize) -> Ipv4Addr {
 struct HostedWorkerHooks {
     hooks: Hooks,
     attempts_at_once: Arc<[Semaphore]>,
+    address: Ipv4Addr,
     hold: PathBuf,
     meter: Arc<TrafficCounter>,
 }
@@ -222,5 +226,11 @@ impl FaultHooks for HostedWorkerHooks {
 
     fn connected(&self, peer: NodeId, was_dialled: bool) {
         self.meter.count_dial(peer, was_dialled);
+    }
+
+    /// Once one address has 14,000 connections to a server, Linux searches all their ports at each further dial.
+    fn prepare_socket(&self, socket: &TcpSocket) -> io::Result<()> {
+        setsockopt(socket, IpBindAddressNoPort, &true)?;
+        socket.bind((self.address, 0).into())
     }
 }

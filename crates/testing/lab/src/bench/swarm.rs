@@ -26,6 +26,8 @@ use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::Work
 const SHUFFLE_WIDTH_PER_WORKER: f64 = 0.08;
 /// That of the simulated job of four times the size, on 100,000 workers.
 const SHUFFLE_WIDTH_MAX: f64 = 4000.0;
+/// A piece costs the workers about 4 kB while the job runs. So 100,000 of them get 1,000 mappers, and fit on one machine.
+const PIECES_MAX: u32 = 4_000_000;
 const TASKS_PER_WORKER: usize = 16;
 /// About six runs of k-mers in each piece, so that hardly any is empty and spared its fetch.
 const BASES_PER_PIECE: u64 = 80;
@@ -91,10 +93,11 @@ struct SwarmOutcome {
 /// The full-size job's shape, for so many workers.
 pub(super) fn job_for(assay: &Assay, workers: u32, given: &Widths, seed: u64) -> Result<(Widths, Workload)> {
     let width = (f64::from(workers) * SHUFFLE_WIDTH_PER_WORKER).round().min(SHUFFLE_WIDTH_MAX) as u32;
+    let mappers = width.min(PIECES_MAX / width);
     let widths = Widths {
-        mappers: given.mappers.or(Some(width)),
+        mappers: given.mappers.or(Some(mappers)),
         reducers: given.reducers.or(Some(width)),
-        graph_tasks: given.graph_tasks.or(Some(workers * TASKS_PER_WORKER as u32 - 2 * width)),
+        graph_tasks: given.graph_tasks.or(Some(workers * TASKS_PER_WORKER as u32 - mappers - width)),
     };
     let bases = (pieces(&widths) * BASES_PER_PIECE).max(BASES_MIN);
     Ok((widths, Workload::make(assay, &bases.to_string(), "genome", seed)?))

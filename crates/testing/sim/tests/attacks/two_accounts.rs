@@ -72,6 +72,15 @@ fn assert_bounded(profile: &Profile, mut scenario: Scenario, misuse: impl FnMut(
     assert!(seconds <= bound, "{seconds:.0} s against {bound:.0}");
 }
 
+/// Its 392 tasks of 280 s need four rounds on 100 cores. Reducers that were placed by their lines alone made that six.
+#[test]
+fn a_calm_job_that_computes_spreads_its_reducers_over_the_cores() {
+    let profile = Profile::computing();
+    let mut calm = calm(&profile);
+    let job = calm.grid.submit(profile.job.clone());
+    assert!(calm.time(job, 1e5, |_, _| {}) < 5.5 * 280.0);
+}
+
 fn with_keys(profile: Profile, behaviour: Behaviour) {
     let scenario = scenario(&profile, 100, 1, behaviour);
     assert_bounded(&profile, scenario, |_, _| {});

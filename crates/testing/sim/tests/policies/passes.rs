@@ -271,9 +271,14 @@ fn they_do_so_although_a_few_disks_seem_to_have_room() {
     assert!(times.iter().all(|&time| time < 2 * MINUTE), "{times:?}");
 }
 
-/// An open bug: see journal/passes.md.
+/// The pieces alone would fit, and leave room for one reducer in the whole fleet. Nobody believes one reader against a withholder.
 #[test]
-#[should_panic(expected = "it holds up every pass")]
+fn a_shuffle_that_only_just_fits_is_cut_in_two() {
+    let [calm, starved] = [Behaviour::Honest, Behaviour::Withholds].map(|it| time_on_full_disks(102, it));
+    assert!(starved < 3 * calm, "{starved:?}, and not {calm:?}");
+}
+
+#[test]
 fn a_hostile_worker_costs_a_small_fleet_little_in_passes() {
     for percent in [30, 50, 70] {
         let [calm, starved] =

@@ -14,8 +14,9 @@ use super::{ActiveFault, FaultKind, Faults, random_delay, rules, tags};
 use crate::{
     grid::{COMMAND_WAIT_MAX, until},
     lab::Node,
-    network::{DropRule, Tag},
+    network::DropRule,
     record::{RecordedEvent, Recovery},
+    sockets::Tag,
 };
 
 /// Ample for coordinators to give up their leader and elect another.

@@ -2,7 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
-use super::{Damaged, source::ReadFailure};
+use super::source::ReadFailure;
+use crate::text::decoded::Damaged;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, io, mem};
 
-use super::Damaged;
+use crate::text::decoded::Damaged;
 
 /// The text at which htslib's blocks are full. Other writers' hold up to 256 bytes more.
 const FULL_BLOCK_BYTES: usize = 0xff00;

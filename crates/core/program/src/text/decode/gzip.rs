@@ -12,7 +12,7 @@ use super::{
     end_marker::UnmarkedBlocks,
     source::{Next, Source},
 };
-use crate::text::split::{BLOCK_HEADER_BYTES, is_block_header};
+use crate::text::bgzip::{BLOCK_HEADER_BYTES, is_block_header};
 
 pub struct Gzip {
     source: Source,

@@ -5,7 +5,8 @@ use std::{
     ops::Range,
 };
 
-use super::{Compression, Damaged, MAGIC_BYTES_MAX};
+use super::{Compression, MAGIC_BYTES_MAX};
+use crate::text::decoded::Damaged;
 
 const BUFFER_BYTES: usize = 64 << 10;
 

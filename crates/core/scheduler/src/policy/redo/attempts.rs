@@ -44,7 +44,37 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     let by_notary_s =
         shuffle::last_resort_s(state, job, stage).map_or(f64::INFINITY, |it| it.max(fresh_s / 2.0));
     let waste_s = by_notary_s.min(fresh_s - idle_compute_s(state, job, stage));
-    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0).then_some(waited)
+    let is_overdue = is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0);
+    (is_overdue || holds_up_its_stage(state, job, attempt, waited, due_s)).then_some(waited)
+}
+
+/// Whether the attempt's whole stage has finished nothing for too long. A queue that stands still is no sign of busy workers: it may be
+/// waiting for this very worker's quota or disk. One that is known for delays gets no margin, unless the time is a guess.
+fn holds_up_its_stage(
+    state: &State,
+    job: &Job,
+    attempt: &AttemptState,
+    waited: Duration,
+    due_s: f64,
+) -> bool {
+    let last_finished = state.stage(job.id, attempt.task.stage).last_finished;
+    let overdue_s =
+        waited.min(state.now.saturating_sub(last_finished.unwrap_or_default())).as_secs_f64() - due_s;
+    let is_known = last_finished.is_some()
+        && state.fleet.get(attempt.runner).is_some_and(|it| it.is_on_probation || it.is_stalling);
+    is_worth_redoing(state, job, attempt.task.stage, overdue_s, if is_known { 0.0 } else { due_s }, 0.0)
+}
+
+/// Whether a reducer waits for the last mappers on a worker that has stalled. Its own clock has not begun, so the job would wait for that
+/// worker a second time. That is worth avoiding only where computing takes longer than fetching again.
+pub(crate) fn waits_on_a_staller(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let stage = attempt.task.stage;
+    let refetch_s = || estimate::input_bytes(state, job, stage) as f64 / estimate::fresh_uplink(state);
+    attempt.is_making()
+        && !state.task(job.id, attempt.task).is_redealt
+        && unhindered_since(state, job, attempt).is_none()
+        && state.fleet.get(attempt.runner).is_some_and(|it| it.is_stalling && it.is_on_probation)
+        && refetch_s() < estimate::likely_compute_s(state, job, stage)
 }
 
 /// If the attempt should get a rival because its runner is silent, how long that has been waited for.

@@ -138,6 +138,14 @@ fn an_allowance_covers_all_of_a_stages_bytes_and_fuel_on_slow_pcs() {
 }
 
 #[test]
+fn however_many_pcs_there_are_an_allowance_covers_handing_out_all_of_the_jobs_tasks() {
+    let mut pipeline = pipeline(100, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::JointSeal]);
+    pipeline.stages[2].tasks = 1_600_000;
+    let grid = GridSize { accounts: 2_000_000, notary_cores: 1, jobs: 1 };
+    assert_eq!([0, 1, 2].map(|stage| allowance(&pipeline, 0, stage, grid).as_secs()), [60 + 1600; 3]);
+}
+
+#[test]
 fn a_new_leader_goes_on_with_a_rescue_and_keeps_its_attempts() {
     let mut fixture = Fixture::sealed(1);
     assert_eq!(next_step(&mut fixture).1, AttemptKind::Produce);

@@ -48,6 +48,19 @@ fn the_tasks_that_gather_tiny_outputs_begin_a_few_at_a_time_on_workers_and_on_no
 }
 
 #[test]
+fn ten_workers_worth_of_tiny_tasks_are_enough_only_if_each_has_a_seal_of_its_own() {
+    let have_enough = |proof_method, making| {
+        let mut pipeline = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, proof_method]);
+        pipeline.stages[2].tasks = 40_000;
+        let mut fixture = Fixture::new(pipeline);
+        fixture.stage(SHARD).making = making;
+        crate::policy::tiny::has_enough_attempts(&fixture.state, &fixture.job, 2, AttemptKind::Produce)
+    };
+    assert!(have_enough(ProofMethod::Seal, 4096) && !have_enough(ProofMethod::JointSeal, 4096));
+    assert!(have_enough(ProofMethod::JointSeal, 16_384));
+}
+
+#[test]
 fn a_rival_goes_to_another_worker_and_to_a_notary_once_all_are_late() {
     let mut fixture = two_workers();
     let first = fixture.begin(0, MAPPER, AttemptKind::Produce);

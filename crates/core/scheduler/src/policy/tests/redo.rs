@@ -32,10 +32,11 @@ fn late_at(fixture: &mut Fixture, attempt: AttemptId) -> Option<u64> {
     })
 }
 
-/// When a mapper of 100 s that never answers gets its rival.
+/// When a mapper of 100 s that never answers gets its rival, while others keep finishing.
 fn stalled_mapper_is_late_at(change: impl FnOnce(&mut Fixture)) -> u64 {
     let mut fixture = with_run_time(100);
     let attempt = fixture.begin(0, MAPPER, AttemptKind::Produce);
+    fixture.stage(MAPPER).last_finished = Some(Duration::MAX);
     change(&mut fixture);
     late_at(&mut fixture, attempt).unwrap()
 }
@@ -67,6 +68,26 @@ fn a_rival_is_expected_to_wait_behind_the_first_tries_that_are_queued() {
     let with_two_waves_queued =
         |it: &mut Fixture| (it.stage(MAPPER).making, it.stage(MAPPER).queued) = (3, 6);
     assert_eq!(stalled_mapper_is_late_at(with_two_waves_queued), 701);
+}
+
+#[test]
+fn a_queue_excuses_a_staller_only_while_it_moves() {
+    let late_at = |last_finished| {
+        stalled_mapper_is_late_at(|it| {
+            let stage = it.stage(MAPPER);
+            (stage.making, stage.queued, stage.last_finished) = (2, 20, Option::map(last_finished, seconds));
+        })
+    };
+    assert_eq!([None, Some(0), Some(1000), Some(2200)].map(late_at), [301, 301, 1301, 2301]);
+}
+
+#[test]
+fn a_task_is_not_expected_to_fetch_the_result_files_of_those_before_it() {
+    let mut fixture = with_run_time(5);
+    let all = estimate::input_bytes(&fixture.state, &fixture.job, 2);
+    fixture.stage(REDUCER).forwarded_bytes.push(Some(AccountId(7)), 1000);
+    assert!(all > 1_000_000);
+    assert_eq!(estimate::input_bytes(&fixture.state, &fixture.job, 2), 1000);
 }
 
 #[test]

@@ -16,15 +16,16 @@ use assay_program::Catalog;
 use assay_sandbox::SampleSheet;
 use serde::Serialize;
 
-use super::{Identity, Submit, parse_name};
+use super::{Identity, Submit};
 use crate::{
     InputSource, JobPlanner,
     cli::{
         connect::GridArgs,
-        job,
         output::{Printer, unless_reader_left},
         pipeline::SheetArgs,
         show,
+        submit_args::parse_name,
+        wait::{ensure_finalized, wait},
     },
 };
 
@@ -114,14 +115,13 @@ async fn wait_for_all(grid: &GridArgs, jobs: &[(&str, JobId)], output: Printer) 
     let client = grid.connect()?;
     let mut ended = Vec::new();
     for &(sample, id) in jobs {
-        ended.push(SampleJob { sample, job: job::wait(&client, &id.to_string()).await? });
+        ended.push(SampleJob { sample, job: wait(&client, &id.to_string()).await? });
     }
     if output.json {
         output.print(&ended, "")?;
     }
-    let failure = |it: &SampleJob<_>| {
-        job::ensure_finalized(&it.job).err().map(|why| format!("sample {}: {why}", it.sample))
-    };
+    let failure =
+        |it: &SampleJob<_>| ensure_finalized(&it.job).err().map(|why| format!("sample {}: {why}", it.sample));
     let failures: Vec<_> = ended.iter().filter_map(failure).collect();
     ensure!(failures.is_empty(), failures.join("\n"));
     Ok(())

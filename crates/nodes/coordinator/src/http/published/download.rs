@@ -18,11 +18,10 @@ use super::{
     range::Portion,
     slots::Slot,
 };
+use crate::params::DOWNLOAD_STALL_MAX;
 
 /// Downloads take turns at the rate limiter in pieces of at most this size.
 const TURN_BYTES_MAX: usize = 64 << 10;
-/// A socket may take nothing until its reader has read a megabyte, so this allows for readers down to about 100 kbit/s.
-const STALL_MAX: Duration = Duration::from_secs(120);
 /// A notary checks a whole file before it sends any of it. So many bytes of that are paid for like one that is sent, or
 /// asking again and again for one byte of a large file would keep the notaries' disks busy.
 const CHECKED_BYTES_PER_SENT: u64 = 50;
@@ -140,7 +139,7 @@ impl Download {
                 return Err(io::Error::other(not_published()));
             }
             // A copy, so that a connection that has stalled does not keep a whole receipt in memory.
-            timeout(STALL_MAX, self.out.send(Bytes::copy_from_slice(turn)))
+            timeout(DOWNLOAD_STALL_MAX, self.out.send(Bytes::copy_from_slice(turn)))
                 .await?
                 .map_err(io::Error::other)?;
         }

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use assay_api::{Problem, Scrapers, metrics_token};
@@ -23,14 +23,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::shared::Shared;
+use super::auth::has_known_token;
+use crate::{params::WEIGHING_TIMEOUT, shared::Shared};
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Weighing the ledger walks all of it. However often it is scraped, that takes a twentieth of one core at most.
 const REST_PER_WEIGHING: u32 = 19;
-/// A large ledger is reported with its last weight.
-const WEIGHING_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct Scales {
@@ -47,7 +46,7 @@ async fn scrape(
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    if !crate::http::has_known_token(&shared, &headers) {
+    if !has_known_token(&shared, &headers) {
         let (token, own) = (Some(metrics_token(&shared.config.root_token)), &shared.config.member().peer);
         let scrapers = Scrapers { token, own_addresses: own.addresses.clone() };
         scrapers.admit(from.ip(), |name| headers.get(name)?.to_str().ok())?;

@@ -9,9 +9,11 @@
 //!
 //! No file can be made, so none can carry anything from one run to another.
 
+mod rewrites;
+
 use std::{iter, sync::Arc};
 
-use super::{Errno, rewrites::Rewrites};
+use self::rewrites::Rewrites;
 use crate::{
     params::CommandLine,
     samples::SampleTable,
@@ -180,4 +182,18 @@ pub fn is_output_file(path: &str) -> bool {
 /// The working folder is the root, so `/a/b`, `./a/b` and `a/b` are one path.
 fn components(path: &str) -> impl Iterator<Item = &str> {
     path.split('/').filter(|component| !matches!(*component, "" | "."))
+}
+
+/// A call's failure, which the program sees and may get over.
+#[derive(Clone, Copy)]
+pub enum Errno {
+    BadDescriptor = 8,
+    Exists = 20,
+    Invalid = 28,
+    TooManyOpenFiles = 33,
+    NameTooLong = 37,
+    NoSuchFile = 44,
+    NotSupported = 52,
+    ReadOnly = 69,
+    CannotSeek = 70,
 }

@@ -1,0 +1,33 @@
+//! Which runners a task can count on.
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+
+use crate::state::{AttemptState, RunnerState, SlotPool, State};
+
+/// Whether late attempts fill all of a runner's slots. It may never give them back, so nothing must wait for its disk.
+pub(crate) fn is_clogged(state: &State, runner: &RunnerState, pool: SlotPool) -> bool {
+    let mut attempts = runner.attempts.iter().map(|id| &state.attempts[id]);
+    !runner.has_slot(pool, 1) && attempts.all(|it| it.is_late || it.pool != pool)
+}
+
+/// Whether a job in passes does without this worker, if it can. One that finishes nothing always has the emptiest disk, and each
+/// pass would wait for it. Once its probation is over, or an outage has excused it, it gets one task with which to show that it works.
+pub(crate) fn sits_passes_out(state: &State, job: &Job, worker: &RunnerState) -> bool {
+    worker.is_stalling
+        && (worker.is_on_probation || !worker.attempts.is_empty())
+        && state.jobs[&job.id].has_passes()
+}
+
+/// Whether a runner gets the task only if there is nobody else. Neither its slots nor its disk are worth waiting for.
+pub(crate) fn has_failed(state: &State, job: &Job, id: TaskId, runner: &RunnerState) -> bool {
+    state.task(job.id, id).avoided.contains(&runner.principal()) || sits_passes_out(state, job, runner)
+}
+
+/// Whether a task could go to this worker next, disk aside. A copy never goes to the holder whom it is to relieve.
+pub(crate) fn could_take_over(state: &State, job: &Job, failed: &AttemptState, worker: &RunnerState) -> bool {
+    !has_failed(state, job, failed.task, worker)
+        && state.attempts_at(job.id, failed.task).all(|it| it.runner != worker.id())
+        && state.holders(job, failed.task).all(|holder| holder.id() != worker.id())
+        && !is_clogged(state, worker, failed.pool)
+}

@@ -1,0 +1,75 @@
+//! The options that `job submit` shares with the other commands that read an input.
+
+use std::{num::NonZero, thread};
+
+use assay_api::Submission;
+use assay_dataflow::JobId;
+use assay_tidewater::Params;
+
+use super::UsageError;
+use crate::{LocalFile, ReadOptions, repeats};
+
+#[derive(clap::Args)]
+pub struct ReadArgs {
+    /// How many threads read the files [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
+    // It saves about 0.7 ns a base, for an upload that the client's CPU limits. It is off because a receipt without checksums
+    // cannot be matched to its files (`journal/seal-loops.md`).
+    #[arg(long)]
+    no_checksums: bool,
+    #[command(flatten)]
+    pub(super) repeats: RepeatArgs,
+}
+
+impl ReadArgs {
+    pub fn options(&self) -> ReadOptions {
+        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RepeatArgs {
+    /// Count a file each time that it is given. Without this, a file that is given twice is refused
+    #[arg(long)]
+    pub allow_repeats: bool,
+}
+
+impl RepeatArgs {
+    pub fn check(&self, files: &[LocalFile]) -> anyhow::Result<()> {
+        if self.allow_repeats { Ok(()) } else { repeats::check_paths(files) }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct KmerArgs {
+    /// The length of a k-mer: odd, from 11 to 31
+    #[arg(short, long, default_value_t = Params::default().k)]
+    k: u32,
+    /// Leave k-mers seen less often than this out of the graph
+    #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
+    min_count: u64,
+    /// Count a base of a lower quality as N (Phred+33). Bases without qualities, as in FASTA, are all kept
+    #[arg(long, value_name = "Q", default_value_t = Params::default().min_quality)]
+    min_quality: u8,
+}
+
+impl KmerArgs {
+    pub fn params(&self) -> Result<Params, UsageError> {
+        Params::new(self.k, self.min_count)
+            .and_then(|params| params.with_min_quality(self.min_quality))
+            .map_err(|bad| UsageError(bad.to_string()))
+    }
+}
+
+/// The grid would refuse a bad name too, but only after the whole upload.
+pub(super) fn parse_name(text: &str) -> Result<String, String> {
+    if JobId::parse_whole(text).is_some() {
+        return Err("16 hexadecimal digits would be taken for a job's id; add a word".into());
+    }
+    let bytes_max = Submission::NAME_BYTES_MAX;
+    let is_valid = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
+    is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
+}
