@@ -38,12 +38,16 @@ impl IncomingObject {
 
     /// The body, checked against `key` as it passes.
     pub fn object(&self, key: Key) -> Object {
+        self.unchecked().verified(key)
+    }
+
+    pub fn unchecked(&self) -> Object {
         let chunks = stream::try_unfold((self.clone(), self.bytes), |(body, left)| async move {
             let wanted = left.min(CHUNK_BYTES);
             let chunk = body.read_exactly(wanted as usize).await?;
             Ok((wanted > 0).then(|| (chunk, (body, left - wanted))))
         });
-        Object { bytes: self.bytes, chunks: chunks.boxed() }.verified(key)
+        Object { bytes: self.bytes, chunks: chunks.boxed() }
     }
 
     /// Reads whatever is left, and throws it away.

@@ -13,7 +13,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use crate::{Error, Key, Kind};
+use crate::{Error, Excerpt, Key, Kind};
 
 /// Large enough that handing a chunk to another thread costs nothing beside reading it.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
@@ -61,7 +61,12 @@ impl Object {
 
     /// Checks the bytes against `key` as they pass.
     pub(crate) fn verified(self, key: Key) -> Self {
-        let start = (self.chunks, Some(Verifier::new(key)), self.bytes);
+        self.verified_as(key, key)
+    }
+
+    /// Checks the bytes against the name of `expected`. If they are wrong, it is `key` that is corrupt.
+    pub(crate) fn verified_as(self, key: Key, expected: Key) -> Self {
+        let start = (self.chunks, Some(Verifier::new(expected)), self.bytes);
         let chunks = stream::try_unfold(start, move |(mut chunks, check, left)| async move {
             let Some(mut check) = check else { return Ok(None) };
             let chunk = match chunks.try_next().await? {
@@ -77,6 +82,14 @@ impl Object {
             }
         });
         Self { bytes: self.bytes, chunks: chunks.boxed() }
+    }
+
+    /// The checked bytes of `key`: an excerpt, or else all.
+    pub(crate) fn verified_for(self, key: Key, excerpt: Option<Excerpt>) -> Self {
+        match excerpt {
+            Some(excerpt) => excerpt.take_from(self, key),
+            None => self.verified(key),
+        }
     }
 
     pub(crate) async fn gather(mut self) -> Result<Bytes, Error> {

@@ -31,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    Error, Key, Object,
+    Error, Excerpt, Key, Object,
     arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
@@ -151,17 +151,22 @@ impl PeerStore {
     }
 
     pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
-        let (bytes, body) = self.read(Method::GET, key).await?;
+        self.get_of(key, None).await
+    }
+
+    /// An excerpt of its copy, or else all of it.
+    pub async fn get_of(self: &Arc<Self>, key: Key, excerpt: Option<Excerpt>) -> Result<Object, Error> {
+        let (bytes, body) = self.read(Method::GET, key, excerpt).await?;
         let this = self.clone();
         let body = Body::from_stream(
             self.link.down.pace(body.into_data_stream()).inspect_ok(move |_| this.presence.heard()),
         );
-        Ok(IncomingObject::new(bytes, body).object(key))
+        Ok(IncomingObject::new(bytes, body).unchecked().verified_for(key, excerpt))
     }
 
     /// The size of its copy, if that is good and durable.
     pub async fn confirm(&self, key: Key) -> Result<u64, Error> {
-        Ok(self.read(Method::HEAD, key).await?.0)
+        Ok(self.read(Method::HEAD, key, None).await?.0)
     }
 
     /// Its copies. It also says which of the `others` it has written off.
@@ -198,10 +203,11 @@ impl PeerStore {
         Ok(self.client().call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
     }
 
-    async fn read(&self, method: Method, key: Key) -> Result<(u64, Body), Error> {
+    async fn read(&self, method: Method, key: Key, excerpt: Option<Excerpt>) -> Result<(u64, Body), Error> {
         let send = async |client: Client| {
             let mut request = object_request(method.clone(), key, Body::empty());
             request.headers_mut().insert(REVISION, self.own_revision.load(Relaxed).into());
+            excerpt.inspect(|excerpt| excerpt.ask_in(request.headers_mut()));
             client.send(&self.peer, request).await
         };
         let mut clients = self.clients.subscribe();

@@ -62,10 +62,10 @@ impl Location {
         }
     }
 
-    pub async fn get(&self, key: Key) -> Result<Object, Error> {
+    pub async fn get(&self, key: Key, excerpt: Option<crate::Excerpt>) -> Result<Object, Error> {
         match self {
-            Self::Local(volume) => volume.get(key).await,
-            Self::Remote(peer) => peer.get(key).await,
+            Self::Local(volume) => volume.get_of(key, excerpt).await,
+            Self::Remote(peer) => peer.get_of(key, excerpt).await,
         }
     }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `PUT /store/objects/JOB/KIND/NAME` | Nothing, once the object is checked against its name, and synced. |
 //! | `POST` of the same | Likewise, but it is fetched from the notary that the body names. |
-//! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
+//! | `GET` of the same | The object, or the [`Excerpt`] that a header names. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
 //! | `POST /store/jobs` | The jobs of which it has anything. |
@@ -35,7 +35,7 @@ use axum::{
 use futures::{StreamExt, TryStreamExt};
 
 use crate::{
-    Error, Key, Store, Withdrawal,
+    Error, Excerpt, Key, Store, Withdrawal,
     body::{IncomingObject, length},
     holdings::{self, HoldingsQuery},
     peer::PeerStore,
@@ -110,13 +110,14 @@ async fn read(
     key: Key,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Error> {
-    let object = store.volume.get(key).await.map_err(|error| match error {
-        // The reader would add such answers up to a loss.
-        Error::Missing(_) | Error::Corrupt(_) if revision(&headers) < store.revision => {
-            Error::Unavailable(OLD_SETTINGS.into())
-        }
-        other => other,
-    })?;
+    let object =
+        store.volume.get_of(key, Excerpt::asked_in(&headers)).await.map_err(|error| match error {
+            // The reader would add such answers up to a loss.
+            Error::Missing(_) | Error::Corrupt(_) if revision(&headers) < store.revision => {
+                Error::Unavailable(OLD_SETTINGS.into())
+            }
+            other => other,
+        })?;
     let chunks =
         store.peer(caller.id)?.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_unusable());
     let counted =

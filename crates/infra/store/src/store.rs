@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use crate::{
-    Bucket, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
+    Bucket, Error, Excerpt, Key, Kind, LedgerQueries, Object, Withdrawal,
     bucket_probe::BucketProbe,
     health::RepairState,
     incoming::Takers,
@@ -378,19 +378,31 @@ impl Store {
         scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
-        match self.offer_copies(key, scope, &take).await {
+        self.first_good_of(key, None, scope, take).await
+    }
+
+    /// Offers an excerpt of each copy, if one is given.
+    pub(crate) async fn first_good_of<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        key: Key,
+        excerpt: Option<Excerpt>,
+        scope: ReadScope,
+        take: impl Fn(Object) -> F,
+    ) -> Result<T, Error> {
+        match self.offer_copies(key, excerpt, scope, &take).await {
             Err(Error::Missing(_) | Error::Corrupt(_))
                 if scope == ReadScope::Everywhere && !self.volume.is_on_disk() => {}
             outcome => return outcome,
         }
         // Another notary may be about to put it into the bucket, or may have just finished.
         self.check_all_is_taken_in().await?;
-        self.offer_copies(key, scope, &take).await
+        self.offer_copies(key, excerpt, scope, &take).await
     }
 
     async fn offer_copies<T, F: Future<Output = Result<T, Error>>>(
         &self,
         key: Key,
+        excerpt: Option<Excerpt>,
         scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
@@ -398,7 +410,7 @@ impl Store {
         let get = |location: Location| {
             let is_missing_here = is_missing_here.clone();
             async move {
-                let found = location.get(key).await;
+                let found = location.get(key, excerpt).await;
                 if location.peer().is_none() && matches!(found, Err(Error::Missing(_))) {
                     is_missing_here.store(true, Relaxed);
                 }

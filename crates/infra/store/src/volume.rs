@@ -14,12 +14,13 @@ use assay_dataflow::JobId;
 use assay_limits::DiskReserve;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
-    GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart,
+    local::LocalFileSystem,
 };
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::{
-    Error, Key, Kind, Needed, Object,
+    Error, Excerpt, Key, Kind, Needed, Object,
     checklist::Checklist,
     error::is_shortage,
     folders::{files_in, sync_folders},
@@ -222,18 +223,23 @@ impl Volume {
     }
 
     pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        self.get_of(key, None).await
+    }
+
+    /// An excerpt of our copy, or else all of it.
+    pub async fn get_of(self: &Arc<Self>, key: Key, excerpt: Option<Excerpt>) -> Result<Object, Error> {
         // A copy that failed once is checked in full before it is sent, so that no reader fails halfway through it
         // again.
         if self.is_corrupt(key) {
             self.check(key).await?;
         }
-        self.open(key).await
+        self.open(key, excerpt).await
     }
 
     /// Reads our copy through, and marks it as corrupt or clears that mark. Unless it succeeds or the copy is missing or
     /// marked, it has learned nothing.
     pub async fn check(self: &Arc<Self>, key: Key) -> Result<(), Error> {
-        self.open(key).await?.drain().await?;
+        self.open(key, None).await?.drain().await?;
         if self.corrupt.lock().unwrap().remove(&key) {
             tracing::info!(%key, "a stored copy is good after all");
             self.repair_trigger.look_again();
@@ -251,21 +257,22 @@ impl Volume {
     }
 
     pub async fn has(self: &Arc<Self>, key: Key) -> bool {
-        self.open(key).await.is_ok()
+        self.open(key, None).await.is_ok()
     }
 
-    async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+    async fn open(self: &Arc<Self>, key: Key, excerpt: Option<Excerpt>) -> Result<Object, Error> {
         let packed = match &self.packs {
             Some(packs) => packs.get(key).await,
             None => Ok(None),
         };
         let object = match packed {
             Ok(Some(read)) => Object::from_chunk(read.map_err(|error| self.failed_read(key, error))?),
-            Ok(None) => self.open_alone(key).await?,
-            Err(unopened) => self.open_alone(key).await.map_err(|error| error.worse(unopened))?,
+            Ok(None) => self.open_alone(key, excerpt).await?,
+            Err(unopened) => self.open_alone(key, excerpt).await.map_err(|error| error.worse(unopened))?,
         };
+        let object = object.verified_for(key, excerpt);
         let (volume, bytes) = (self.clone(), object.bytes);
-        let chunks = object.verified(key).chunks.map_err(move |error| match error {
+        let chunks = object.chunks.map_err(move |error| match error {
             Error::Corrupt(_) => volume.bad_copy(key, &error),
             other => volume.failed_read(key, other),
         });
@@ -288,26 +295,31 @@ impl Volume {
     async fn get_doubting_absence(
         &self,
         key: Key,
+        excerpt: Option<Excerpt>,
     ) -> Result<object_store::Result<object_store::GetResult>, Error> {
         let path = &key.path();
-        match self.objects.get(path).await {
+        let get = || self.objects.get_opts(path, GetOptions::new().with_range(excerpt.map(Excerpt::range)));
+        match get().await {
             Err(object_store::Error::NotFound { .. }) if !self.is_on_disk() => {
                 self.objects.list_with_delimiter(Some(path)).await?;
-                Ok(self.objects.get(path).await)
+                Ok(get().await)
             }
             answer => Ok(answer),
         }
     }
 
-    async fn open_alone(&self, key: Key) -> Result<Object, Error> {
-        let found = match self.get_doubting_absence(key).await? {
+    async fn open_alone(&self, key: Key, excerpt: Option<Excerpt>) -> Result<Object, Error> {
+        let found = match self.get_doubting_absence(key, excerpt).await? {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
             found => found.map_err(|error| self.failed_read(key, error))?,
         };
-        let bytes = found.meta.size;
+        let bytes = found.range.end - found.range.start;
         Ok(match found.payload {
             // The library would read it 8 KiB at a time, with a trip to another thread for each.
-            GetResultPayload::File(file, _) => Object::from_reader(bytes, file),
+            GetResultPayload::File(mut file, _) => {
+                io::Seek::seek(&mut file, io::SeekFrom::Start(found.range.start))?;
+                Object::from_reader(bytes, file)
+            }
             GetResultPayload::Stream(chunks) => Object { bytes, chunks: chunks.err_into().boxed() },
         })
     }

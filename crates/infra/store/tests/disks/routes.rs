@@ -1,5 +1,7 @@
 //! Who may ask a store, and what a wrong request does.
 
+mod excerpts;
+
 use assay_https::{Client, ClientOptions, Error};
 use assay_store::Kind;
 use axum::http::{Request, StatusCode};
