@@ -74,9 +74,15 @@ impl Ledger {
         self.job(id).map(|job| &*job.owner).or_else(|| self.upload(id).map(|upload| &*upload.owner))
     }
 
+    /// The job or the open upload that this owner's key has made.
+    pub fn id_of_key(&self, owner: &str, key: &str) -> Option<JobId> {
+        let id = *self.keys.get(&(owner.to_owned(), key.to_owned()))?;
+        Some(id)
+    }
+
     /// The first draft of the job or the open upload that this owner's key has made.
     pub fn draft_of_key(&self, owner: &str, key: &str) -> Option<&Pipeline> {
-        let id = *self.keys.get(&(owner.to_owned(), key.to_owned()))?;
+        let id = self.id_of_key(owner, key)?;
         self.job(id).map(|job| &*job.draft).or_else(|| Some(&*self.upload(id)?.draft))
     }
 

@@ -38,6 +38,8 @@ pub struct InputFile {
     pub(crate) default_quality: u8,
     /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
     pub(crate) has_writer: bool,
+    /// Whether it is the parts of a dataset end to end, whose records have been unpacked and checked already.
+    pub is_cut: bool,
 }
 
 impl InputFile {
@@ -66,6 +68,7 @@ impl InputFile {
             wants_checksum: false,
             default_quality: 1,
             has_writer: false,
+            is_cut: false,
         }
     }
 
@@ -120,6 +123,20 @@ impl InputFile {
     /// Sets the function that is called with the length of each read. The lengths add up to the file's size.
     pub fn on_progress(self, advance: impl Fn(u64) + Send + Sync + 'static) -> Self {
         Self { on_progress: Arc::new(advance), ..self }
+    }
+
+    /// Has `wrap` stand between each reader of the file and its bytes.
+    pub fn read_through(
+        self,
+        wrap: impl Fn(Box<dyn Read + Send>) -> Box<dyn Read + Send> + Send + Sync + 'static,
+    ) -> Self {
+        let open = self.open;
+        Self { open: Arc::new(move |range| open(range).map(&wrap)), ..self }
+    }
+
+    /// Reads the whole file for its checksum.
+    pub fn sha256(&self) -> Result<Sha256, CutError> {
+        Sha256::of_file(self, &false.into())
     }
 
     /// Sets whether the file's [summary](InputSummary) is to have its SHA-256.

@@ -61,6 +61,6 @@ pub use storage::{
     Backup, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
 };
 pub use upload::{
-    Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, NewUpload,
+    Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, KeyUse, NewUpload,
     STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
 };

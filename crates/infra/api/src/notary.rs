@@ -9,6 +9,7 @@
 //! | `GET` [`part_path`] | upload | `Signed<StorageAck>`, or 404 if it has to be sent |
 //! | `PUT` [`part_path`], the bytes | upload | `Signed<StorageAck>` |
 //! | `POST` [`part_path`] | upload | a fresh `Signed<StorageAck>` for a part or attachment that was saved, or 410 if no copy is left |
+//! | `GET` [`part_range_path`] | upload | some bytes of a saved part |
 //! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
 //! | `POST` [`import_path`], an [`ImportTask`] | upload | one [`Imported`] a line |
 //! | `POST` [`IMPORT_SIZE_PATH`], an [`ImportQuery`] | measure | one [`Imported`] a line |
@@ -24,6 +25,7 @@
 //! | `GET /healthz` | none | |
 
 mod import;
+mod key_pattern;
 
 use assay_commitment::{PieceRef, Signed};
 use assay_dataflow::JobId;
@@ -35,6 +37,7 @@ pub use self::import::{
     FileVersion, ImportQuery, ImportTask, ImportWork, Imported, Measured, RESULT_SCHEME, RemoteFile,
     SideImport, in_result,
 };
+pub use self::key_pattern::KeyPattern;
 use crate::StoreHealth;
 
 /// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
@@ -57,6 +60,11 @@ pub const FOR_COORDINATORS_PATH: &str = "/api";
 /// Where one part of a job's input is uploaded, or asked after.
 pub fn part_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/parts/{}/{}", piece.hash, piece.bytes)
+}
+
+/// Where some bytes of one saved part are read back. The whole part is checked before any is sent.
+pub fn part_range_path(job: JobId, piece: PieceRef, bytes: std::ops::Range<u64>) -> String {
+    format!("{}/range?start={}&end={}", part_path(job, piece), bytes.start, bytes.end)
 }
 
 /// Where one of the program's attachments, such as a WebAssembly module, is uploaded.

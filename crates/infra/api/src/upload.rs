@@ -78,6 +78,22 @@ pub struct Upload {
     pub admission: Admission,
 }
 
+/// The upload or job that an idempotency key has made.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyUse {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub id: JobId,
+    /// The first draft opened under the key.
+    #[schema(value_type = Object)]
+    pub draft: Pipeline,
+    /// All the files that the job reads. It is null for an open upload, and once a failed job has lost its list.
+    #[schema(value_type = Option<Vec<Object>>)]
+    pub files: Option<Vec<InputSummary>>,
+    /// Whether the job's input is kept as a dataset.
+    pub has_dataset: bool,
+}
+
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Extension {

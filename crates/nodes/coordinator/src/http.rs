@@ -10,11 +10,13 @@ mod backup;
 mod bodies;
 mod cold_start;
 mod dashboard;
+mod dataset_pass;
 mod datasets;
 mod explain;
 mod grid;
 mod intake;
 mod jobs;
+mod keys;
 mod lookup;
 mod order;
 mod public;
@@ -111,7 +113,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(sources::list, sources::finish))
         .routes(routes!(sources::close))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
-        .routes(routes!(intake::open))
+        .routes(routes!(intake::open, keys::find))
         .routes(routes!(intake::measure))
         .routes(routes!(intake::renew))
         .routes(routes!(sources::announce))
@@ -124,6 +126,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(datasets::room))
         .routes(routes!(datasets::list))
         .routes(routes!(datasets::show, datasets::delete))
+        .routes(routes!(dataset_pass::issue))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::explanation))
         .routes(routes!(dashboard::profile))

@@ -70,6 +70,7 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
     let reading = Router::new()
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
         .route("/v1/jobs/{job}/files/{hash}/{bytes}/range", get(download::range))
+        .route("/v1/jobs/{job}/parts/{hash}/{bytes}/range", get(download::part_range))
         .route("/v1/jobs/{job}/files", post(download::many))
         .route("/v1/jobs/{job}/proof", post(lookup::prove))
         .route("/v1/jobs/{job}/search", post(lookup::search))

@@ -46,20 +46,25 @@ pub fn cut(
 /// A part that [`cut`] made, up to the end of its first record.
 pub fn first_record(input: &InputSettings, mut part: impl BufRead) -> io::Result<Vec<u8>> {
     let mut record = Vec::new();
-    let (bytes, lines) = match input.split {
-        RecordSplit::None | RecordSplit::File => (1, 0),
-        RecordSplit::RecordBytes(bytes) => (bytes.into(), 0),
-        RecordSplit::Lines => (0, 1),
-        RecordSplit::Fasta => (0, 2),
-        RecordSplit::Fastq => (0, 4),
-        RecordSplit::FastqPairs => (0, 8),
-    };
+    let (bytes, lines) = record_shape(input.split);
     let label_bytes = if input.samples { LABEL_BYTES as u64 } else { 0 };
     part.by_ref().take(label_bytes + bytes).read_to_end(&mut record)?;
     for _ in 0..lines {
         part.read_until(b'\n', &mut record)?;
     }
     Ok(record)
+}
+
+/// How many bytes a record of a part has, or else how many lines.
+fn record_shape(split: RecordSplit) -> (u64, usize) {
+    match split {
+        RecordSplit::None | RecordSplit::File => (1, 0),
+        RecordSplit::RecordBytes(bytes) => (bytes.into(), 0),
+        RecordSplit::Lines => (0, 1),
+        RecordSplit::Fasta => (0, 2),
+        RecordSplit::Fastq => (0, 4),
+        RecordSplit::FastqPairs => (0, 8),
+    }
 }
 
 /// Opens a file, and reads past its header.
@@ -104,9 +109,11 @@ impl<'a> PartCutter<'a> {
         while let Some(file) = files.first() {
             let read = match input.split {
                 RecordSplit::None => return Err(file.malformed("byte 0", "the pipeline has no `input`")),
+                _ if file.is_cut => vec![self.add_cut(file, input.split)?],
                 RecordSplit::FastqPairs => {
                     let alone = || file.malformed("line 1", "it has no mate; give the files two by two");
-                    self.add_pairs(input, files.first_chunk().ok_or_else(alone)?)?.into()
+                    let pair = files.first_chunk().filter(|[_, mate]| !mate.is_cut);
+                    self.add_pairs(input, pair.ok_or_else(alone)?)?.into()
                 }
                 RecordSplit::File => {
                     vec![InputSummary { records: 1, ..self.add_fixed(file, open(input, file)?, 1)? }]
@@ -134,6 +141,25 @@ impl<'a> PartCutter<'a> {
     /// A sample always ends in a short part, if only of its label.
     fn finish(self) -> Result<(), CutError> {
         if self.part.is_empty() { Ok(()) } else { (self.emit)(self.part).map_err(CutError::Emit) }
+    }
+
+    /// Adds records that [`cut`] has put in parts before. They then end parts where their own files' records would.
+    fn add_cut(&mut self, file: &InputFile, split: RecordSplit) -> Result<InputSummary, CutError> {
+        let (mut contents, (bytes, lines)) = (InputContents::open_verbatim(file)?, record_shape(split));
+        if lines == 0 {
+            return self.add_fixed(file, contents, bytes);
+        }
+        let mut records = 0;
+        loop {
+            for _ in 0..lines {
+                let read = contents.reader().read_until(b'\n', &mut self.part);
+                if read.map_err(|cause| file.unreadable(cause))? == 0 {
+                    return Ok(contents.summary(records));
+                }
+            }
+            records += 1;
+            self.end_record().map_err(CutError::Emit)?;
+        }
     }
 
     fn add_lines(&mut self, file: &InputFile, mut contents: InputContents) -> Result<InputSummary, CutError> {

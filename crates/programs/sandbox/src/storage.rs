@@ -44,5 +44,9 @@ pub fn can_read(reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> 
             "it holds samples, so it can only be read alone, and with the sample sheet that it had".into()
         );
     }
+    // Files share parts, but a dataset has ended its last one.
+    if used == InputUse::WithOthers {
+        return Err("beside other input, a pipeline's dataset must be cut again; update the client".into());
+    }
     Ok(())
 }

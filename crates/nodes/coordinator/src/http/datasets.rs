@@ -109,7 +109,7 @@ fn with_included<'a>(ledger: &'a Ledger, kept: KeptInput<'a>) -> impl Iterator<I
 }
 
 /// The one dataset whose name begins with `prefix`.
-fn find_own<'a>(submitter: &'a Submitter, prefix: &str) -> Result<KeptInput<'a>, Problem> {
+pub(super) fn find_own<'a>(submitter: &'a Submitter, prefix: &str) -> Result<KeptInput<'a>, Problem> {
     let is_named = |kept: &KeptInput| kept.input.name.to_string().starts_with(&prefix.to_ascii_lowercase());
     let mut found = submitter.ledger.kept_inputs().filter(|kept| !prefix.is_empty() && is_named(kept));
     match (found.next(), found.next()) {

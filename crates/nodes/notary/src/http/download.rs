@@ -20,7 +20,7 @@ use futures::{
     stream,
 };
 
-use super::{Downloading, NotaryApi, PieceInPath, download_slots::DownloadSlot, invalid};
+use super::{Downloading, NotaryApi, PieceInPath, Uploading, download_slots::DownloadSlot, invalid};
 use crate::{error::Error, notary::Notary};
 
 /// Small files are read ahead, since their cost is all waiting. That holds 1 MiB for each download.
@@ -35,19 +35,39 @@ pub async fn one(
     send(&api, downloading, vec![name]).await
 }
 
-/// A damaged copy shows only at its end. Whoever resumes a download keeps what came before, and has no hash to check it with,
-/// so the file is read through first.
 pub async fn range(
     State(api): State<Arc<NotaryApi>>,
     Downloading { job, reader }: Downloading,
     PieceInPath(name): PieceInPath,
     Query(wanted): Query<Range<u64>>,
 ) -> Result<Response, Problem> {
+    send_range(&api, reader, name, wanted, || open(&api.notary, job, name)).await
+}
+
+/// Only whoever uploaded a part may read it back.
+pub async fn part_range(
+    State(api): State<Arc<NotaryApi>>,
+    Uploading { job, submitter }: Uploading,
+    PieceInPath(name): PieceInPath,
+    Query(wanted): Query<Range<u64>>,
+) -> Result<Response, Problem> {
+    send_range(&api, submitter, name, wanted, || open_part(&api.notary, job, name)).await
+}
+
+/// A damaged copy shows only at its end. Whoever resumes a download keeps what came before, and has no hash to check it with,
+/// so the file is read through first.
+async fn send_range<F: Future<Output = Result<Object, Error>>>(
+    api: &NotaryApi,
+    reader: String,
+    name: PieceRef,
+    wanted: Range<u64>,
+    open: impl Fn() -> F,
+) -> Result<Response, Problem> {
     if wanted.is_empty() || wanted.end > name.bytes {
         return Err(invalid("the file has no such range"));
     }
     let slot = api.downloads.queue(reader).await?;
-    let read = async || Ok::<_, Error>(open(&api.notary, job, name).await?.chunks.err_into::<Error>());
+    let read = async || Ok::<_, Error>(open().await?.chunks.err_into::<Error>());
     if name.bytes > SMALL_BYTES_MAX {
         read().await?.try_for_each(|_| future::ok(())).await?;
     }
@@ -148,6 +168,13 @@ async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Err
         Ok(listing) if listing.files().iter().any(|file| file.piece == name) => Err(notary.lost_or(error)),
         Err(lost @ Error::Lost(_)) => Err(lost),
         _ => Err(error.into()),
+    }
+}
+
+async fn open_part(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Error> {
+    match notary.store.read(Kind::Input.key(job, name.hash), name.bytes).await {
+        Ok(part) => Ok(part),
+        Err(error) => notary.check_has_input(job).await.and_then(|()| Err(notary.lost_or(error))),
     }
 }
 

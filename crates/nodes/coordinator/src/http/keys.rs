@@ -1,0 +1,30 @@
+//! Telling a submitter what an idempotency key has made, with nothing opened.
+
+use assay_api::KeyUse;
+use axum::{Json, extract::Query};
+use serde::Deserialize;
+
+use super::auth::Submitter;
+
+#[derive(Deserialize)]
+pub struct KeyQuery {
+    key: String,
+}
+
+/// Show the upload or job that a key of your own has made, or null if there is none.
+#[utoipa::path(get, path = "/v1/uploads", tag = "submitting", operation_id = "find_key",
+    params(("key" = String, Query)), responses((status = OK, body = Option<KeyUse>)))]
+pub async fn find(submitter: Submitter, Query(query): Query<KeyQuery>) -> Json<Option<KeyUse>> {
+    Json(describe(&submitter, &query.key))
+}
+
+fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<KeyUse> {
+    let id = ledger.id_of_key(name, key)?;
+    let job = ledger.job(id);
+    Some(KeyUse {
+        id,
+        draft: ledger.draft_of_key(name, key)?.clone(),
+        files: job.filter(|job| job.inputs.len() as u64 == job.input_files).map(|job| job.inputs.to_vec()),
+        has_dataset: job.and_then(|job| job.dataset).is_some_and(|name| ledger.kept_input(name).is_ok()),
+    })
+}
