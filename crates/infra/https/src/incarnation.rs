@@ -64,6 +64,14 @@ impl OwnIncarnation {
         Ok(lines.filter(|(name, again)| name == again).and_then(|(name, _)| name.parse().ok()))
     }
 
+    /// Whether this folder has a file that names no incarnation, and may have named another than the first.
+    pub fn is_lost(dir: &Path) -> io::Result<bool> {
+        let file = dir.join(Self::FILE_NAME);
+        Ok(file.try_exists()?
+            && Self::read(dir)?.is_none()
+            && !String::from_utf8_lossy(&fs::read(file)?).contains(&Incarnation::first().to_string()))
+    }
+
     /// Replaces this folder's file.
     pub fn write(dir: &Path, name: &Incarnation) -> io::Result<()> {
         let mut draft = File::create(dir.join(DRAFT_NAME))?;

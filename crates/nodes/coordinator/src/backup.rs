@@ -12,9 +12,10 @@ use std::{
 };
 
 use anyhow::ensure;
+use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
-use assay_protocol::{Member, Roster, stamp};
+use assay_protocol::{Member, Roster, StorageState, stamp};
 use tokio::task::spawn_blocking;
 
 use crate::{
@@ -26,6 +27,8 @@ use crate::{
 const COPY_NAME: &str = "backup";
 const DRAFT_NAME: &str = "backup.draft";
 const ID_NAME: &str = "BACKUP";
+/// In the copy: what its ledger relies on in the store. The ledger may have let go of that by the time that the store is saved.
+const NEEDS_NAME: &str = "NEEDS";
 const RESTORED_NAME: &str = "RESTORED";
 /// What a coordinator keeps in its folder beside Raft's files.
 const LABELS: [&str; 3] = [stamp::FILE_NAME, "GRID", OwnIncarnation::FILE_NAME];
@@ -36,13 +39,27 @@ pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
     backup_id(&copy.join(ID_NAME)).map(|id| (copy, id))
 }
 
+/// What the store must hold for the ledger that is set aside in `copy`. Release 0.5 did not record it.
+pub fn needs_of_backup(copy: &Path) -> anyhow::Result<Vec<(JobId, StorageState)>> {
+    match fs::read(copy.join(NEEDS_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => Ok(postcard::from_bytes(&bytes?)?),
+    }
+}
+
 fn backup_id(file: &Path) -> Option<u64> {
     fs::read_to_string(file).ok()?.trim().parse().ok()
+}
+
+/// Whether the ledger in `dir` goes on from the very backup that is unpacked in `unpacked`, and not yet accepted.
+pub fn was_restored_from(dir: &Path, unpacked: &Path) -> bool {
+    backup_id(&unpacked.join(ID_NAME)).is_some_and(|id| backup_id(&dir.join(RESTORED_NAME)) == Some(id))
 }
 
 /// Checks that the ledger which has been unpacked in `dir` is one for these settings, and lets a coordinator start on it.
 pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
     folder_format::check(&Config { dir: dir.into(), ..config.clone() })?;
+    fs::remove_file(dir.join(NEEDS_NAME)).ok();
     Ok(note_restored(dir)?)
 }
 
@@ -127,7 +144,11 @@ async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
     remove(draft.clone()).await?;
     tokio::fs::create_dir(&draft).await?;
     shared.replica.copy_files(draft.clone()).await?;
+    let needs: Vec<_> = shared
+        .replica
+        .peek(|ledger| ledger.stored_jobs().map(|(job, _)| (job, ledger.storage_state(job))).collect());
     let finish = move || {
+        fs::write(draft.join(NEEDS_NAME), postcard::to_stdvec(&needs).map_err(io::Error::other)?)?;
         for label in LABELS.into_iter().filter(|label| dir.join(label).exists()) {
             fs::copy(dir.join(label), draft.join(label))?;
         }

@@ -57,7 +57,7 @@ use tokio::{sync::watch, task::JoinSet};
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
-    backup::{accept_restored, ledger_for_backup},
+    backup::{accept_restored, ledger_for_backup, needs_of_backup, was_restored_from},
     config::{Config, WebsiteConfig},
     rotation::root_token_hash,
 };

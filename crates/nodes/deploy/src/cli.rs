@@ -118,7 +118,7 @@ fn site_link(text: &str) -> Result<(String, f64), &'static str> {
 pub struct ReplaceHost {
     /// The dead host, by the name of its folder
     old: String,
-    /// The new host, as NAME, IP or NAME=IP, and then @SITE if it shares one
+    /// The new host, as NAME, IP or NAME=IP, and then @SITE if it is not at the old host's site
     new: Host,
     /// The folder that `assay init` wrote
     #[arg(long, default_value = "grid")]
@@ -217,6 +217,19 @@ fn finish_interrupted(dir: &Dir) -> anyhow::Result<()> {
     )
 }
 
+/// A misspelt site counts as one more, and only the operator can tell.
+fn say_sites(grid: &Grid) {
+    if !grid.sites().is_empty() {
+        let place = |node: &Node| {
+            format!("{} ({})", folder_of(node), node.site.as_deref().unwrap_or("a site of its own"))
+        };
+        advise!(
+            "The notaries' sites are now: {}.",
+            Vec::from_iter(grid.notaries.iter().map(place)).join(", ")
+        );
+    }
+}
+
 fn warn_about_copies(grid: &Grid) {
     if let Some(warning) = grid.warning_about_copies() {
         advise!("{warning}");
@@ -262,6 +275,7 @@ impl Dir {
 
 fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
     let grid = dir.folder().add(hosts, notary_only)?;
+    say_sites(&grid);
     advise!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
     dir.say_how_to_install(&grid, &Vec::from_iter(hosts.iter().map(|host| host.name.clone())));
     advise!("Jobs may wait from the first of these steps until the last, so have the new hosts ready.");
@@ -333,6 +347,7 @@ impl Init {
 impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
+        say_sites(&grid);
         advise!(
             "First, if the old {} still runs, stop it: systemctl disable --now assay-coordinator assay-notary",
             self.old

@@ -33,9 +33,14 @@ pub struct ChangedHosts {
 
 impl Draft {
     /// Discards any draft that a crash has left.
-    pub fn begin(folder: &Path) -> Self {
-        _ = fs::remove_dir_all(folder.join(DRAFT));
-        Self { folder: folder.to_owned(), hosts: ChangedHosts::default() }
+    pub fn begin(folder: &Path) -> Result<Self> {
+        let old = folder.join(DRAFT);
+        match fs::remove_dir_all(&old) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(error).with_context(|| format!("nothing was changed: cannot delete {}", old.display()))
+            }
+            _ => Ok(Self { folder: folder.to_owned(), hosts: ChangedHosts::default() }),
+        }
     }
 
     /// Only its owner can read the file.

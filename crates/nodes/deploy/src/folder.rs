@@ -69,7 +69,7 @@ impl OperatorFolder {
             [1, 3, 5].contains(&hosts.len()),
             "name 1, 3 or 5 hosts: an even number survives no more failures"
         );
-        let mut draft = Draft::begin(&self.0);
+        let mut draft = Draft::begin(&self.0)?;
         let is_unused = fs::read_dir(&self.0).map_or(true, |mut entries| entries.next().is_none());
         ensure!(
             is_unused,
@@ -94,6 +94,7 @@ impl OperatorFolder {
             ..Grid::new(nodes("coordinator", port), nodes("notary", port + 1))
         };
         grid.check_links()?;
+        check_site_names(&grid, hosts)?;
         ensure_distinct(&grid)?;
 
         let authority = new_authority(&draft)?;
@@ -109,16 +110,20 @@ impl OperatorFolder {
         Ok(Some((self.parse(APPLIED)?, hosts)))
     }
 
-    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out.
+    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The site stays, unless
+    /// another is named.
     pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
         let mut grid = self.read_grid(false)?;
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
+        check_site_names(&grid, std::slice::from_ref(new))?;
         grid.replace(|role, place| {
             let successor = node(role, place.name.clone(), new, place.address.port());
-            (folder_of(place) == old).then(|| Node { dir: place.dir.clone(), ..successor })
+            let site = successor.site.clone().or(place.site.clone());
+            (folder_of(place) == old).then(|| Node { dir: place.dir.clone(), site, ..successor })
         })?;
+        grid.check_links()?;
         ensure_distinct(&grid)?;
-        let mut draft = Draft::begin(&self.0);
+        let mut draft = Draft::begin(&self.0)?;
         certify(&mut draft, &self.authority()?, new)?;
         if new.name != old {
             draft.hosts.removed.push(old.to_owned());
@@ -130,6 +135,7 @@ impl OperatorFolder {
     /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
     pub fn add(&self, hosts: &[Host], notaries_only: bool) -> Result<Grid> {
         let mut grid = self.read_grid(false)?;
+        check_site_names(&grid, hosts)?;
         let nodes = |role: &str, others: &[Node]| -> Vec<Node> {
             let number = |node: &Node| node.name.rsplit('-').next()?.parse::<usize>().ok();
             let first = others.iter().filter_map(number).max().map_or(others.len(), |last| last + 1);
@@ -164,7 +170,7 @@ impl OperatorFolder {
         let (status, mut grid) = (self.status().await?, self.read_grid(false)?);
         let hosts: BTreeSet<_> =
             grid.remove_drained(&status)?.iter().map(|node| folder_of(node).to_owned()).collect();
-        let mut draft = Draft::begin(&self.0);
+        let mut draft = Draft::begin(&self.0)?;
         draft.hosts.removed.extend(hosts.iter().cloned());
         self.save_with(draft, &grid).map(|()| (grid, hosts))
     }
@@ -194,7 +200,7 @@ impl OperatorFolder {
             !self.has_outside_authority(),
             "the hosts' certificates are another authority's: have that revoke them"
         );
-        let (mut grid, draft) = (self.read_grid(false)?, Draft::begin(&self.0));
+        let (mut grid, draft) = (self.read_grid(false)?, Draft::begin(&self.0)?);
         grid.revise();
         let authority = new_authority(&draft)?;
         grid.nodes().try_for_each(|node| write_certificate(&draft, &authority, &host_of(node)?))?;
@@ -202,7 +208,7 @@ impl OperatorFolder {
     }
 
     fn save(&self, grid: &Grid) -> Result<()> {
-        self.save_with(Draft::begin(&self.0), grid)
+        self.save_with(Draft::begin(&self.0)?, grid)
     }
 
     /// A host that has a certificate keeps it, since it may be from a public authority.
@@ -323,6 +329,20 @@ fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
 
 pub fn folder_of(node: &Node) -> &str {
     node.host.trim_matches(['[', ']'])
+}
+
+/// Two spellings of one site would count as two sites, and that site could then get every copy of an object.
+fn check_site_names(grid: &Grid, hosts: &[Host]) -> Result<()> {
+    let new = hosts.iter().filter_map(|host| host.site.as_ref());
+    for site in new.clone() {
+        let mut all = grid.sites().into_keys().chain(new.clone());
+        if let Some(twin) = all.find(|other| *other != site && other.to_lowercase() == site.to_lowercase()) {
+            bail!(
+                "{site} and {twin} would count as two sites: spell them alike, or give each a name of its own"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn ensure_distinct(grid: &Grid) -> Result<()> {
@@ -495,6 +515,30 @@ mod tests {
         folder.reconfigure(true).unwrap();
         let grid = folder.replace("192.0.2.1", &hosts("192.0.2.1")[0]).unwrap();
         assert!(grid.nodes().all(|node| node.dir.starts_with("/large")));
+    }
+
+    #[test]
+    fn a_replacement_stays_at_its_site_unless_another_is_named() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let three = hosts("192.0.2.1@paris 192.0.2.2@paris 192.0.2.3@lyon");
+        folder.initialize(&three, 7400, 443, &[("paris".into(), 900.0), ("lyon".into(), 100.0)]).unwrap();
+        let replace = |old, new| folder.replace(old, &hosts(new)[0]);
+        let grid = replace("192.0.2.2", "192.0.2.4").unwrap();
+        let config = assay_notary::Config::read(&dir.path().join("192.0.2.4/notary.toml")).unwrap();
+        assert!(config.sites.contains(&[0, 1].map(|at| grid.notaries[at].key.id()).into()));
+        assert_eq!(config.link_mbit, Some(450.0));
+
+        // It would leave settings that no later command accepts.
+        assert!(
+            replace("192.0.2.3", "192.0.2.3@nice").is_err_and(|why| why.to_string().contains("has a link"))
+        );
+        assert!(
+            folder
+                .add(&hosts("192.0.2.5@Paris"), true)
+                .is_err_and(|why| why.to_string().contains("two sites"))
+        );
+        assert_eq!(replace("192.0.2.4", "192.0.2.4@nice").unwrap().notaries[1].site.as_deref(), Some("nice"));
     }
 
     #[test]

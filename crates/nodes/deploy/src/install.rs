@@ -82,11 +82,12 @@ impl CheckInstall {
 }
 
 /// Fails if a node must not start with the settings in `config`. Settings that cannot be read are left to the node.
+/// Otherwise it notes in the node's folder that any restore is over.
 pub fn check_start(config: &Path) -> Result<()> {
-    if let Ok(Some(settings)) = Settings::read_file(config) {
-        crate::restore::check_is_restored(&settings.dir)?;
-    }
-    check_undoes_nothing(config)
+    let dir = Settings::read_file(config).ok().flatten().map(|settings| settings.dir);
+    dir.as_deref().map(crate::restore::check_is_restored).transpose()?;
+    check_undoes_nothing(config)?;
+    dir.as_deref().map_or(Ok(()), crate::restore::note_start)
 }
 
 /// Makes the checks that the `install.sh` of release 0.3 does not.

@@ -6,7 +6,10 @@
 mod archive;
 mod place;
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use assay_https::OwnIncarnation;
@@ -18,6 +21,8 @@ use crate::host_settings::{HostSettings, SettingsFiles};
 
 /// No node starts in a folder that has this file. A notary's backup has it, and so has any folder while it is being replaced.
 pub(crate) const NOT_RESTORED: &str = "NOT-RESTORED";
+/// A folder has this file from a whole restore until its node starts. Meanwhile that restore can be run again, under the same name.
+const NOT_STARTED: &str = "NOT-STARTED";
 
 /// The arguments of `assay restore`.
 #[derive(clap::Args)]
@@ -56,8 +61,12 @@ impl Restore {
             if let Some(file) = &self.file {
                 unpack_host(file, ledger.as_ref(), store.as_ref())?;
             }
+            let folders = Vec::from_iter(ledger.iter().chain(&store));
+            let saved =
+                first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
+            let incarnation = self.choose_incarnation(&folders, &saved)?;
             if let Some((config, folder)) = coordinator.as_ref().zip(ledger.as_ref()) {
-                assay_coordinator::accept_restored(config, folder.draft())?;
+                accept_ledger(config, folder, self.this_host && incarnation != saved)?;
             }
             if let Some((config, folder)) = notary.as_ref().zip(store.as_ref()) {
                 config.accept_restored(folder.draft())?;
@@ -69,13 +78,16 @@ impl Restore {
                     store.as_ref().context("--retired takes a host with a notary")?,
                 )?;
             }
-            self.choose_incarnation(&Vec::from_iter(ledger.iter().chain(&store)))
+            anyhow::Ok(incarnation)
         };
         let incarnation = prepare().context("nothing was restored")?;
 
         let folders = Vec::from_iter(ledger.iter().chain(&store));
         for folder in &folders {
             OwnIncarnation::write(folder.draft(), &incarnation)?;
+            if self.whole_grid {
+                fs::File::create(folder.draft().join(NOT_STARTED))?;
+            }
             folder.finish_draft()?;
         }
         folders.iter().try_for_each(|folder| folder.bar())?;
@@ -89,21 +101,26 @@ impl Restore {
         Ok(())
     }
 
-    fn choose_incarnation(&self, folders: &[&NodeFolder]) -> Result<Incarnation> {
-        let saved =
-            first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
+    fn choose_incarnation(&self, folders: &[&NodeFolder], saved: &Incarnation) -> Result<Incarnation> {
         match self.incarnation.clone() {
             Some(given) => {
                 ensure!(
-                    self.this_host || self.file.is_none() || given != saved,
+                    self.this_host || self.file.is_none() || given != *saved,
                     "{given} is the incarnation that was backed up, so the other hosts would not know of the restore. \
                      Leave --incarnation out on the first host"
                 );
+                for folder in folders.iter().filter(|_| self.whole_grid) {
+                    ensure!(
+                        !has_run_under(folder.dir(), &given)?,
+                        "this host has already run in the incarnation {given}, so the other hosts would not know of the restore. \
+                         Leave --incarnation out on the first host, or if this one is only to catch up, use --this-host"
+                    );
+                }
                 Ok(given)
             }
             None if self.whole_grid => Ok(format!("{:012x}", rand::random::<u64>() >> 16).parse()?),
             // The grid may have been restored from this very backup.
-            None => Ok(first_named(folders.iter().map(|folder| folder.dir()))?.unwrap_or(saved)),
+            None => Ok(first_named(folders.iter().map(|folder| folder.dir()))?.unwrap_or(saved.clone())),
         }
     }
 
@@ -126,6 +143,39 @@ pub(crate) fn check_is_restored(dir: &Path) -> Result<()> {
         "{} holds a backup that was unpacked by hand, or whose restore broke off. Run `assay restore` on the backup's file",
         dir.display()
     );
+    Ok(())
+}
+
+/// Call it when a node starts in `dir`.
+pub(crate) fn note_start(dir: &Path) -> Result<()> {
+    let mark = dir.join(NOT_STARTED);
+    if mark.exists() {
+        fs::remove_file(&mark).with_context(|| format!("cannot delete {}", mark.display()))?;
+    }
+    Ok(())
+}
+
+fn has_run_under(dir: &Path, name: &Incarnation) -> io::Result<bool> {
+    let is_amid_restore = [NOT_RESTORED, NOT_STARTED].iter().any(|mark| dir.join(mark).exists());
+    Ok(!is_amid_restore && OwnIncarnation::read(dir)?.as_ref() == Some(name))
+}
+
+/// A ledger that `joins_another` incarnation may have the history which that one gave up, and could then never catch up. An empty one can.
+fn accept_ledger(config: &assay_coordinator::Config, folder: &NodeFolder, joins_another: bool) -> Result<()> {
+    let may_be_abandoned =
+        joins_another && !assay_coordinator::was_restored_from(folder.dir(), folder.draft());
+    assay_coordinator::accept_restored(config, folder.draft())?;
+    if may_be_abandoned {
+        ensure!(
+            config.roster.coordinators.len() > 1,
+            "the file is of another incarnation, and there is no other coordinator to catch up from: use --whole-grid"
+        );
+        eprintln!(
+            "The file is of another incarnation, so only its store is restored. The ledger will come from the other hosts."
+        );
+        folder.empty_draft()?;
+        assay_coordinator::accept_restored(config, folder.draft())?;
+    }
     Ok(())
 }
 

@@ -16,7 +16,10 @@ impl Config {
 
     /// Checks that the folder which has been unpacked in `dir` is one for these settings.
     pub fn accept_restored(&self, dir: &Path) -> anyhow::Result<()> {
-        stamp::check(std::fs::read(dir.join("store").join(stamp::FILE_NAME)).ok().as_deref(), false)?;
+        match std::fs::read(dir.join("store").join(stamp::FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            found => _ = stamp::check(Some(&found?), false)?,
+        }
         owner::claim(dir, self.roster.first_key(), self.first_format)
     }
 }

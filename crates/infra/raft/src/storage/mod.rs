@@ -150,6 +150,12 @@ impl<M: StateMachine> Storage<M> {
         } else {
             DiskTrust::Unproven
         };
+        // A ledger is of no use without the name of its history.
+        if !matches!(trust, DiskTrust::Wiped | DiskTrust::Forked)
+            && OwnIncarnation::is_lost(dir).map_err(failed)?
+        {
+            return Err(failed(damage("its INCARNATION file is damaged: the notary's folder has a copy")));
+        }
         let incarnation = OwnIncarnation::of(dir, trust == DiskTrust::Wiped).map_err(failed)?;
         let log = Log::start(disk, contents, published.history());
         Ok(Self { dir: dir.into(), log, ballast, applier, snapshots, published, trust, incarnation })

@@ -200,3 +200,49 @@ fn the_manuals_cold_backup_restores_a_host_and_a_retired_hosts_store() {
     cluster.await_trusted().unwrap();
     fetch(&cluster, job);
 }
+
+#[test]
+fn a_whole_restore_can_be_repeated_under_its_name_only_until_a_node_has_started() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    back_up(&cluster, 1);
+    stop(&mut cluster, 0);
+    let name = on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
+    let again = format!("restore --whole-grid --incarnation {name}");
+    on_host(&cluster, 0, &format!("{again} host-0.tar")).unwrap();
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+    stop(&mut cluster, 0);
+    for file in ["host-0.tar", ""] {
+        assert!(on_host(&cluster, 0, &format!("{again} {file}")).unwrap_err().contains("has already run"));
+    }
+}
+
+#[test]
+fn a_restored_grids_host_catches_up_from_an_abandoned_backup_and_from_a_damaged_name() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 0");
+    back_up(&cluster, 3);
+    for host in 0..3 {
+        let file = |name| cluster.dir().join(format!("{name}-{host}.tar"));
+        fs::rename(file("host"), file("older")).unwrap();
+    }
+    back_up(&cluster, 3);
+    (0..3).for_each(|host| stop(&mut cluster, host));
+    for host in 0..3 {
+        on_host(&cluster, host, &format!("restore --whole-grid --incarnation second older-{host}.tar"))
+            .unwrap();
+        start(&mut cluster, host);
+    }
+    cluster.await_trusted().unwrap();
+
+    stop(&mut cluster, 2);
+    let dir = cluster.node("coordinator-2").unwrap().dir.clone();
+    fs::write(dir.join("INCARNATION"), "secund\nsecond\n").unwrap();
+    start(&mut cluster, 2);
+    cluster.await_trusted().unwrap();
+    assert_eq!(fs::read_to_string(dir.join("INCARNATION")).unwrap(), "second\nsecond\n");
+
+    stop(&mut cluster, 1);
+    on_host(&cluster, 1, "restore --this-host host-1.tar").unwrap();
+    start(&mut cluster, 1);
+    cluster.await_trusted().unwrap();
+}

@@ -89,6 +89,12 @@ impl NodeFolder {
         Some(place.draft.path().join(name))
     }
 
+    /// Discards what has been unpacked for a folder that lies on one disk.
+    pub fn empty_draft(&self) -> io::Result<()> {
+        fs::remove_dir_all(self.draft())?;
+        fs::create_dir(self.draft())
+    }
+
     /// Gives the drafts to the node's user, and syncs them.
     pub fn finish_draft(&self) -> io::Result<()> {
         self.places().try_for_each(|place| finish(place.draft.path(), &self.owner))
