@@ -1,6 +1,6 @@
 //! What the ledger and the store tell each other.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Pipeline, Splits};
@@ -77,6 +77,31 @@ pub enum StorageState {
     },
     /// Failed, cancelled, abandoned or deleted. Nothing is needed.
     Discarded,
+}
+
+impl StorageState {
+    /// What the store must hold, in short.
+    pub fn needed(&self) -> Needed {
+        match *self {
+            Self::Unknown | Self::Uploading { .. } | Self::Running { .. } => Needed::Everything,
+            Self::Kept { listing, .. } => Needed::Input { listing },
+            Self::Finalized { listing } => Needed::Result { listing },
+            Self::Discarded => Needed::Nothing,
+        }
+    }
+
+    /// What the ledger names of the input that is stored under this job's id: a running job's parts and attachments, or a kept input's parts.
+    pub fn own_input(&self) -> Vec<PieceRef> {
+        match self {
+            Self::Running { pipeline, splits, included, .. } => {
+                let elsewhere: BTreeSet<_> = included.iter().flat_map(|(_, parts)| parts.iter()).collect();
+                let own = splits.parts().iter().filter(|part| !elsewhere.contains(part));
+                own.chain(&pipeline.program.attachments).copied().collect()
+            }
+            Self::Kept { parts, .. } => parts.to_vec(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// A file takes a whole number of these.

@@ -69,8 +69,8 @@ impl LedgerQueries for Ledger {
         at_once(self.0.iter().map(|(&job, &listing)| (job, Needed::Result { listing })).collect())
     }
 
-    fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
-        at_once(Vec::new())
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>> {
+        at_once((Needed::Result { listing: self.0[&job] }, Vec::new()))
     }
 
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {

@@ -41,8 +41,8 @@ impl LedgerQueries for Ledger {
         Box::pin(async { Ok(false) })
     }
 
-    fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
-        Box::pin(async { Ok(Vec::new()) })
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>> {
+        Box::pin(async move { Ok((self.of(job).await?, Vec::new())) })
     }
 }
 

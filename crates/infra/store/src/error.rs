@@ -24,6 +24,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// A write seemed to succeed, and reading it back has failed.
+    pub(crate) fn not_stored(name: &dyn std::fmt::Display) -> Self {
+        Self::Unavailable(format!("{name} was written, but cannot be read back"))
+    }
+
     /// Of two notaries' failures, the one to report. `Missing` stands only if all say so.
     pub(crate) fn worse(self, other: Self) -> Self {
         let severity = |error: &Self| match error {

@@ -1,7 +1,8 @@
 //! The store's own memory that a job was finalized, which outlasts a restore of the ledger.
 //!
 //! Before a volume gives up a job's input, it stores the ledger's [`Finalization`] as `JOB/finalized/HASH`. If the ledger later
-//! says that the job is running, it is handed the record back. If it says that the job has failed, the result is kept.
+//! says that the job is running, it is handed the record back. If it says that the job has ended in another way, the result and the
+//! input are kept. That goes by the records' names, so a record that cannot be read guards as much as one that can.
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
@@ -9,7 +10,9 @@ use assay_protocol::{Fate, Finalization};
 use futures::{TryStreamExt, future::join_all};
 use object_store::{ObjectStoreExt, path::Path};
 
-use crate::{Error, Kind, LedgerQueries, Store, folders::FINALIZED_FOLDER, volume::Volume};
+use crate::{
+    Error, Kind, LedgerQueries, Store, error::is_shortage, folders::FINALIZED_FOLDER, volume::Volume,
+};
 
 impl Store {
     /// Whether our files of a job that has no result in the ledger may be those of one that it has forgotten.
@@ -56,27 +59,45 @@ impl Store {
 }
 
 impl Volume {
+    /// It is read back, since the input or the last other copy is about to be deleted.
     pub async fn put_finalization(&self, record: Finalization) -> Result<(), Error> {
-        if !self.finalizations(record.job).await?.contains(&record) {
+        let name = path(&record);
+        if self.read_finalization(&name).await?.is_none() {
             let bytes = postcard::to_stdvec(&record).expect("a record has a fixed shape");
-            self.objects.put(&path(&record), bytes.into()).await?;
+            self.objects.put(&name, bytes.into()).await?;
             self.checklist.forget(record.job);
+            self.read_finalization(&name).await?.ok_or_else(|| Error::not_stored(&name))?;
         }
         Ok(())
     }
 
     /// The job's records, without those that are damaged. They are written again while the ledger knows the result.
-    pub async fn finalizations(&self, job: JobId) -> Result<Vec<Finalization>, Error> {
+    async fn finalizations(&self, job: JobId) -> Result<Vec<Finalization>, Error> {
         let mut records = Vec::new();
         for name in self.finalization_names(job).await? {
-            let read = async { self.objects.get(&name).await?.bytes().await };
-            let bytes = match read.await {
-                Err(_) if self.is_on_disk() => continue,
-                bytes => bytes?,
-            };
-            records.extend(postcard::from_bytes(&bytes).ok().filter(|record| path(record) == name));
+            records.extend(self.read_finalization(&name).await?);
         }
         Ok(records)
+    }
+
+    /// `None` if it is absent or damaged.
+    pub async fn read_finalization(&self, name: &Path) -> Result<Option<Finalization>, Error> {
+        match async { self.objects.get(name).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) if self.is_on_disk() && !is_shortage(&error) => Ok(None),
+            bytes => Ok(postcard::from_bytes(&bytes?).ok().filter(|record| path(record) == *name)),
+        }
+    }
+
+    /// Whether the job may once have been finalized with another input or result, as an upload that a restore has opened again.
+    pub async fn has_other_finalization(&self, present: Finalization) -> Result<bool, Error> {
+        let is_alike = |other: Finalization| (other.plan, other.listing) == (present.plan, present.listing);
+        for name in self.finalization_names(present.job).await? {
+            if name != path(&present) && !self.read_finalization(&name).await?.is_some_and(is_alike) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub async fn finalization_names(&self, job: JobId) -> Result<Vec<Path>, Error> {

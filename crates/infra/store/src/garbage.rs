@@ -1,8 +1,8 @@
 //! Garbage collection: deleting what ended jobs no longer need.
 //!
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
-//! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized
-//! goes only when its job is deleted: see [`crate::finalizations`].
+//! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized,
+//! and any input that was kept with it, goes only when its job is deleted: see [`crate::finalizations`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,8 +33,8 @@ pub trait LedgerQueries: Send + Sync {
     /// Every job and upload that needs anything.
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>>;
 
-    /// The parts and attachments of a running job, the parts of a kept input, and nothing for any other.
-    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>>;
+    /// What one job needs, and from the same reading of the ledger, its [own input](assay_protocol::StorageState::own_input).
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>>;
 
     /// Whether a backup is under way. Its ledgers may rely on what the present one no longer needs.
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>>;
@@ -152,13 +152,11 @@ impl Store {
         match needed.listing() {
             Some(listing) => self.keep_only_result(job, listing, &input, ledger).await?,
             None if self.may_hold_forgotten_result(job, ledger).await? => {
-                return self.volume.prune(job, |key| key.kind == Kind::Result || input.contains(&key)).await;
+                return self.keep_for_another_ledger(job, &input).await;
             }
             None if needed == Needed::Nothing => return self.volume.erase(job).await,
-            None => {
-                self.volume.prune(job, |key| input.contains(&key)).await?;
-                self.volume.delete_finalizations(job).await?;
-            }
+            // The records stay, since they guard the input too.
+            None => self.volume.prune(job, |key| input.contains(&key)).await?,
         }
         self.volume.collected_for.lock().unwrap().insert(job, needed);
         Ok(())
@@ -171,9 +169,22 @@ impl Store {
         needed: Needed,
         ledger: &dyn LedgerQueries,
     ) -> Result<BTreeSet<Key>, Error> {
-        let parts =
-            if matches!(needed, Needed::Input { .. }) { ledger.input(job).await? } else { Vec::new() };
+        if !matches!(needed, Needed::Input { .. }) {
+            return Ok(BTreeSet::new());
+        }
+        let (now, parts) = ledger.input(job).await?;
+        if now != needed {
+            return Err(Error::Unavailable(format!("what job {job} needs has just changed")));
+        }
         Ok(parts.into_iter().map(|part| Kind::Input.key(job, part.hash)).collect())
+    }
+
+    /// Only a record of our own spares the input. Otherwise a silent notary would keep every cancelled job's input on the disks.
+    async fn keep_for_another_ledger(&self, job: JobId, input: &BTreeSet<Key>) -> Result<(), Error> {
+        match self.volume.finalization_names(job).await?.is_empty() {
+            true => self.volume.prune(job, |key| key.kind == Kind::Result || input.contains(&key)).await,
+            false => self.volume.prune(job, is_irreplaceable).await,
+        }
     }
 
     async fn keep_only_result(
@@ -185,11 +196,12 @@ impl Store {
     ) -> Result<(), Error> {
         let kept = self.result_files(job, listing).await?;
         let Fate::Finalized(record) = ledger.fate(job).await? else { return Ok(()) };
-        // An upload that a restore opened again may have had another result.
-        let has_older = self.volume.finalizations(job).await?.iter().any(|older| older.listing != listing);
-        let keep = |key: Key| {
-            kept.contains_key(&key) || input.contains(&key) || has_older && key.kind == Kind::Result
-        };
+        if record.listing != listing {
+            return Err(Error::Unavailable(format!("the result of job {job} has just changed")));
+        }
+        let has_older = self.volume.has_other_finalization(record).await?;
+        let keep =
+            |key: Key| kept.contains_key(&key) || input.contains(&key) || has_older && is_irreplaceable(key);
         match self.volume.put_finalization(record).await {
             // Only pruning makes room.
             Err(Error::Full) => {
@@ -220,9 +232,18 @@ impl Store {
 
     /// A result's files, and the listing itself.
     pub(crate) async fn result_files(&self, job: JobId, listing: PieceRef) -> Result<Objects, Error> {
-        let key = Kind::Result.key(job, listing.hash);
-        let files = Listing::decode(&self.load(key).await?).ok_or(Error::Corrupt(key))?;
-        let names = files.files().iter().map(|file| file.piece).chain([listing]);
-        Ok(names.map(|name| (Kind::Result.key(job, name.hash), name.bytes)).collect())
+        files_of_result(job, listing, &self.load(Kind::Result.key(job, listing.hash)).await?)
     }
+}
+
+/// The files that these `bytes` of a listing name, and the listing itself.
+pub(crate) fn files_of_result(job: JobId, listing: PieceRef, bytes: &[u8]) -> Result<Objects, Error> {
+    let files = Listing::decode(bytes).ok_or(Error::Corrupt(Kind::Result.key(job, listing.hash)))?;
+    let names = files.files().iter().map(|file| file.piece).chain([listing]);
+    Ok(names.map(|name| (Kind::Result.key(job, name.hash), name.bytes)).collect())
+}
+
+/// Whether another ledger may have this as part of a result or a dataset.
+fn is_irreplaceable(key: Key) -> bool {
+    matches!(key.kind, Kind::Result | Kind::Input)
 }

@@ -7,7 +7,7 @@
 //! the rule of the disks: nothing is called lost unless every notary has answered, here that it has nothing left to copy.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read},
     path::Path,
     sync::{
@@ -19,7 +19,7 @@ use std::{
 use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
 use assay_https::{Client, Postcard, only_for};
-use assay_protocol::{Member, stamp};
+use assay_protocol::{Member, StorageState, stamp};
 use axum::{Router, routing::post};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path as ObjectPath};
@@ -28,7 +28,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
     Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, bucket_probe::REACHES_BUCKET,
-    params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
+    garbage::files_of_result, params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
 };
 
 const COPIES_AT_ONCE: usize = 16;
@@ -59,14 +59,15 @@ impl Bucket {
         Ok(Volume::in_bucket(self.connect().await?).read_stamp().await?.map(Vec::from))
     }
 
-    /// Gives `save` the path, the size and the bytes of each of the store's objects. Reading a damaged one fails. It blocks,
-    /// so call it through `spawn_blocking`.
+    /// Gives `save` the path, the size and the bytes of each of the store's objects. Reading a damaged one fails, and so does
+    /// the lack of one that any of these `states` of the jobs relies on. It blocks, so call it through `spawn_blocking`.
     pub fn read_all(
         &self,
+        states: &[(JobId, StorageState)],
         mut save: impl FnMut(&str, u64, &mut dyn Read) -> io::Result<()>,
     ) -> io::Result<()> {
         let runtime = Handle::current();
-        let volume = Volume::in_bucket(runtime.block_on(self.connect())?);
+        let volume = Arc::new(Volume::in_bucket(runtime.block_on(self.connect())?));
         let mut read = |path: &ObjectPath| -> io::Result<bool> {
             let found = match runtime.block_on(volume.objects.get(path)) {
                 Err(object_store::Error::NotFound { .. }) => return Ok(false),
@@ -88,8 +89,13 @@ impl Bucket {
         if !read(&stamp)? {
             return Err(not_found(&stamp));
         }
-        for job in runtime.block_on(volume.jobs())? {
-            let list = || runtime.block_on(volume.paths_in(&job.to_string()));
+        let mut jobs =
+            BTreeMap::from_iter(runtime.block_on(volume.jobs())?.into_iter().map(|job| (job, Vec::new())));
+        states.iter().for_each(|(job, state)| jobs.entry(*job).or_default().push(state));
+        for (job, states) in jobs {
+            let relied_on = runtime.block_on(volume.paths_relied_on(job, &states))?;
+            let list =
+                || runtime.block_on(volume.paths_in(&job.to_string())).map(|listed| &listed | &relied_on);
             let mut unread = list()?;
             for _ in 0..READS_MAX {
                 let mut absent = BTreeSet::new();
@@ -111,6 +117,20 @@ impl Bucket {
 }
 
 impl Volume {
+    async fn paths_relied_on(
+        self: &Arc<Self>,
+        job: JobId,
+        states: &[&StorageState],
+    ) -> Result<BTreeSet<ObjectPath>, Error> {
+        let parts = states.iter().flat_map(|state| state.own_input());
+        let mut keys: BTreeSet<_> = parts.map(|part| Kind::Input.key(job, part.hash)).collect();
+        for listing in BTreeSet::from_iter(states.iter().filter_map(|state| state.needed().listing())) {
+            let bytes = self.get(Kind::Result.key(job, listing.hash)).await?.gather().await?;
+            keys.extend(files_of_result(job, listing, &bytes)?.into_keys());
+        }
+        Ok(keys.into_iter().map(Key::path).collect())
+    }
+
     async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await?)
     }
@@ -179,24 +199,36 @@ impl Store {
         stamp::check(source.read_stamp().await?.as_deref(), !jobs.is_empty())?;
         for job in jobs {
             damaged += self.take_in_job(&source, job).await?;
+            // A disk that has dropped out looks like an empty folder.
+            if source.read_stamp().await?.is_none() {
+                return Err(Error::Unavailable("the folder has gone while it was being copied".into()).into());
+            }
         }
         Ok(damaged)
     }
 
     async fn take_in_job(&self, source: &Arc<Volume>, job: JobId) -> Result<u64, Error> {
-        for record in source.finalizations(job).await? {
-            self.volume.put_finalization(record).await?;
+        let (mut keys, mut unread) = (Vec::new(), 0);
+        for name in source.finalization_names(job).await? {
+            match source.read_finalization(&name).await? {
+                Some(record) => self.volume.put_finalization(record).await?,
+                None if self.volume.read_finalization(&name).await?.is_some() => {}
+                None => {
+                    // Its name alone keeps the result from being erased.
+                    self.volume.objects.put(&name, "".into()).await?;
+                    unread += 1;
+                }
+            }
         }
-        let (mut keys, mut unread_packs) = (Vec::new(), 0);
         for kind in Kind::ALL {
             keys.extend(source.names(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash)));
             // The fault may pass, and the folder may have the only copies.
-            unread_packs += u64::from(source.is_pack_partly_unread(job, kind).await?);
+            unread += u64::from(source.is_pack_partly_unread(job, kind).await?);
         }
         let copies = stream::iter(keys).map(|key| self.take_in_object(source, key));
         copies
             .buffer_unordered(COPIES_AT_ONCE)
-            .try_fold(unread_packs, |sum, is_ours| future::ok(sum + u64::from(!is_ours)))
+            .try_fold(unread, |sum, is_ours| future::ok(sum + u64::from(!is_ours)))
             .await
     }
 
@@ -212,6 +244,9 @@ impl Store {
         }
         match async { self.volume.put(key, source.get(key).await?).await }.await {
             Err(Error::Missing(_) | Error::Corrupt(_)) => Ok(false),
+            Ok(()) if !self.volume.is_on_disk() => {
+                self.volume.check(key).await.map(|()| true).map_err(|_| Error::not_stored(&key))
+            }
             copied => copied.map(|()| true),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use assay_commitment::PieceRef;
+use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::JobId;
 use futures::{StreamExt, future, stream::FuturesUnordered};
 
@@ -24,6 +24,16 @@ pub struct Shortfall {
 }
 
 impl Store {
+    /// Saves a result's listing. No count of copies follows this write, so it is read back: a bucket's status of 200 proves nothing.
+    pub async fn save_listing(&self, job: JobId, listing: &Piece) -> Result<(), Error> {
+        self.save(job, Kind::Result, listing).await?;
+        let key = Kind::Result.key(job, listing.name().hash);
+        match self.load(key).await {
+            Err(Error::Missing(_) | Error::Corrupt(_)) => Err(Error::not_stored(&key)),
+            read => read.map(drop),
+        }
+    }
+
     /// Counts the copies of a result's files, and waits for no more notaries than it takes to find enough.
     ///
     /// A copy on a disk counts only if it has just been read back, since the job's input is about to be deleted.

@@ -116,7 +116,7 @@ mod tests {
         fn of(&self, _: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
             pending().boxed()
         }
-        fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+        fn input(&self, _: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>> {
             pending().boxed()
         }
         fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {

@@ -319,7 +319,11 @@ impl Store {
             Needed::Nothing => Ok(Required::AllHere { of: 0 }),
             Needed::Everything | Needed::Input { .. } => {
                 let object = |name: PieceRef| (Kind::Input.key(job, name.hash), name.bytes);
-                let mut objects: Objects = ledger.input(job).await?.into_iter().map(object).collect();
+                let (now, parts) = ledger.input(job).await?;
+                if needed.is_kept() && now == Needed::Everything {
+                    return Err(Error::Unavailable("the ledger has gone back during a survey".into()));
+                }
+                let mut objects: Objects = parts.into_iter().map(object).collect();
                 if let Some(listing) = needed.listing() {
                     match self.result_files(job, listing).await {
                         // The listing is then found to be lost, and the input is repaired all the same.

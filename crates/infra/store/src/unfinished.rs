@@ -2,6 +2,8 @@
 
 use std::{ffi::OsStr, fs, io, path::Path};
 
+use assay_protocol::stamp;
+
 use crate::{
     checklist::{Checklist, Chore},
     folders::is_job_folder,
@@ -11,27 +13,33 @@ use crate::{
 /// The store may be the root of a disk, whose other folders are not ours.
 pub(crate) fn remove_unfinished(store: &Path, checklist: &Checklist) -> io::Result<()> {
     let is_vouched_for = |job| checklist.begin_blocking(job, Chore::Vouch, ()).done().is_some();
-    remove_unfinished_in(store, &|name| {
-        is_job_folder(name) && !name.to_string_lossy().parse().is_ok_and(is_vouched_for)
-    })
+    for entry in fs::read_dir(store)? {
+        let entry = entry?;
+        let (name, is_folder) = (entry.file_name(), entry.file_type()?.is_dir());
+        let text = name.to_string_lossy();
+        if is_folder && is_job_folder(&name) && !text.parse().is_ok_and(is_vouched_for) {
+            remove_unfinished_in(&entry.path())?;
+        } else if !is_folder && text.split_once('#').is_some_and(|(file, _)| file == stamp::FILE_NAME) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn is_unfinished(name: &OsStr) -> bool {
     name.as_encoded_bytes().contains(&b'#')
 }
 
-fn remove_unfinished_in(dir: &Path, is_ours: &dyn Fn(&OsStr) -> bool) -> io::Result<()> {
+fn remove_unfinished_in(dir: &Path) -> io::Result<()> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
-            if is_ours(&entry.file_name()) {
-                remove_unfinished_in(&entry.path(), &|_| true)?;
-                // Succeeds only if it is empty.
-                fs::remove_dir(entry.path()).ok();
-            }
+            remove_unfinished_in(&entry.path())?;
         } else if is_unfinished(&entry.file_name()) {
             fs::remove_file(entry.path())?;
         }
     }
+    // Succeeds only if it is empty.
+    fs::remove_dir(dir).ok();
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Makes a bucket's listing have all of its objects and nothing else, or fail.
 //!
+//! `object_store` ignores the name of a page's root element, so any error page with status 200 would pass for an empty last one.
+//!
 //! A server that has only the first version of ListObjects says `IsTruncated` and gives a marker, where we ask for a
 //! continuation token. `object_store` takes any page with no token for the last, and does not show us the flag.
 //!
@@ -12,11 +14,13 @@ use object_store::{
     ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
+use quick_xml::{Reader, events::Event};
 
 use crate::{bucket_replies::TolerantClient, long_writes::LongWrites};
 
 const CUT_SHORT: &str =
     "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
+const NO_LISTING: &str = "the server, or a proxy before it, answered a listing with a page that is none";
 
 /// Stands in a listed key wherever that would be no path: before a name that is empty, `.` or `..`, and for a control character.
 pub const ODD_KEY_MARK: char = '\u{e000}';
@@ -44,6 +48,10 @@ impl HttpService for CheckingClient {
             let (head, body) = response.into_parts();
             let page = body.bytes().await?;
             let text = String::from_utf8_lossy(&page);
+            if !is_listing_page(&text) {
+                // `object_store` asks again after this kind.
+                return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, NO_LISTING.into()));
+            }
             let has_token = element(&text, "<NextContinuationToken>").is_some_and(|token| !token.is_empty());
             if element(&text, "<IsTruncated>").is_some_and(|flag| flag.eq_ignore_ascii_case("true"))
                 && !has_token
@@ -52,6 +60,19 @@ impl HttpService for CheckingClient {
             }
             Ok(HttpResponse::from_parts(head, with_odd_keys_marked(&without_folders(&text)).into()))
         })
+    }
+}
+
+fn is_listing_page(page: &str) -> bool {
+    let mut reader = Reader::from_str(page);
+    loop {
+        match reader.read_event() {
+            Ok(Event::Start(root) | Event::Empty(root)) => {
+                return root.local_name().as_ref() == "ListBucketResult";
+            }
+            Ok(Event::Eof) | Err(_) => return false,
+            Ok(_) => {}
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use assay_dataflow::JobId;
 use assay_https::{Asker, Client, OwnIncarnation};
-use assay_protocol::{Ask, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, stamp};
+use assay_protocol::{Ask, Needed, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, StorageState, stamp};
 use assay_store::{Bucket, Store};
 
 use crate::{
@@ -25,8 +26,8 @@ use crate::{
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
-const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged, keep your earlier backup, and restore the \
-     object from it or delete its job. If you copy the bucket in another way, pass --bucket-is-copied";
+const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged or missing, keep your earlier backup, and restore the \
+     object from it, or delete its job and begin another backup. If you copy the bucket in another way, pass --bucket-is-copied";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
@@ -48,8 +49,15 @@ pub struct BackupHost {
 
 /// What to save, and its name in the archive.
 type Contents = Vec<(PathBuf, PathBuf)>;
-/// A bucket to save, and the folder of the notary that is to own its objects.
-type BucketOfNotary = (Bucket, PathBuf);
+
+/// A bucket to save.
+struct BucketOfNotary {
+    bucket: Bucket,
+    /// The folder of the notary that is to own its objects.
+    dir: PathBuf,
+    /// What must be in the copy, whatever the bucket lists.
+    needs: Vec<(JobId, StorageState)>,
+}
 
 impl BackupHost {
     pub(crate) async fn run(self) -> Result<()> {
@@ -95,7 +103,20 @@ impl BackupHost {
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("this coordinator is being retired, and has nothing to save")?;
 
-        let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
+        let bucket = match notary
+            .and_then(|it| Some((it.store?, it.dir)))
+            .filter(|_| !self.bucket_is_copied)
+            .zip(asker.as_ref())
+        {
+            Some(((bucket, dir), asker)) => {
+                let mut needs = present_needs(asker).await?;
+                if let Some((copy, _)) = &copy {
+                    needs.extend(assay_coordinator::needs_of_backup(copy)?);
+                }
+                Some(BucketOfNotary { bucket, dir, needs })
+            }
+            None => None,
+        };
         let file = self.file.clone();
         let save = move || (write(&file, &contents, bucket.as_ref(), &mut watch), watch);
         let (draft, watch) = tokio::task::spawn_blocking(save).await?;
@@ -125,6 +146,26 @@ fn asker_for(notary: &assay_notary::Config) -> Result<Asker> {
     let client =
         Client::new(&notary.key, Default::default()).in_incarnation(OwnIncarnation::of(&notary.dir, true)?);
     Ok(Asker::new(client, notary.roster.coordinators.iter().map(|member| member.peer.clone())))
+}
+
+/// What the ledger relies on now. Nothing is deleted during a backup, so all of it must be there.
+async fn present_needs(asker: &Asker) -> Result<Vec<(JobId, StorageState)>> {
+    let unknown = "cannot ask the coordinators what the store must hold";
+    let Reply::StoredJobs(jobs) = asker.ask(&Ask::StoredJobs).await.context(unknown)? else {
+        bail!("{unknown}: try again")
+    };
+    let mut needs = Vec::new();
+    for (job, needed) in jobs {
+        let state = match needed {
+            Needed::Result { listing } => StorageState::Finalized { listing },
+            _ => match asker.ask(&Ask::Job(job)).await.context(unknown)? {
+                Reply::Job(state) => state,
+                _ => bail!("{unknown}: try again"),
+            },
+        };
+        needs.push((job, state));
+    }
+    Ok(needs)
 }
 
 async fn check_store_is_the_grids(notary: &assay_notary::Config, asker: &Asker) -> Result<()> {
@@ -257,19 +298,19 @@ fn archive(
         add(&mut archive, path, name, watch)?;
         watch.look();
     }
-    if let Some((bucket, dir)) = bucket {
-        add_bucket(&mut archive, bucket, &header(&fs::metadata(dir)?)?).context(BUCKET_FAILED)?;
+    if let Some(bucket) = bucket {
+        add_bucket(&mut archive, bucket).context(BUCKET_FAILED)?;
     }
     Ok(archive.into_inner()?.flush()?)
 }
 
 /// Adds the bucket's objects where a restored notary finds them, and puts back those that the bucket has lost. They get the owner of
-/// its `folder`, since a host with containers has no user of the name [`OWNER`].
+/// its folder, since a host with containers has no user of the name [`OWNER`].
 fn add_bucket(
     archive: &mut tar::Builder<impl Write>,
-    bucket: &Bucket,
-    folder: &tar::Header,
+    BucketOfNotary { bucket, dir, needs }: &BucketOfNotary,
 ) -> io::Result<()> {
+    let folder = header(&fs::metadata(dir)?)?;
     let (root, mut folders) = (Path::new("notary").join(assay_notary::Config::INCOMING), BTreeSet::new());
     let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let header = |kind, mode, bytes| {
@@ -280,7 +321,7 @@ fn add_bucket(
         header.set_mtime(now);
         header
     };
-    bucket.read_all(|path, bytes, contents| {
+    bucket.read_all(needs, |path, bytes, contents| {
         let name = root.join("bucket").join(path);
         let above: Vec<_> = name.ancestors().skip(1).take_while(|folder| folder.starts_with(&root)).collect();
         for folder in above.into_iter().rev().filter(|folder| folders.insert(folder.to_path_buf())) {

@@ -4,7 +4,6 @@
 //! is. Through [`LedgerQueries`] they also tell the store what it must keep, and what it may delete.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -182,15 +181,10 @@ impl LedgerQueries for Notary {
         Box::pin(async move {
             let state = self.storage_state(job).await.map_err(store_unavailable)?;
             self.forgotten.note(job, matches!(state, StorageState::Unknown));
-            let needed = match state {
-                StorageState::Unknown | StorageState::Uploading { .. } | StorageState::Running { .. } => {
-                    return Ok(Needed::Everything);
-                }
-                StorageState::Kept { listing, .. } => Needed::Input { listing },
-                StorageState::Finalized { listing } => Needed::Result { listing },
-                StorageState::Discarded => Needed::Nothing,
-            };
-            self.drop_job(job);
+            let needed = state.needed();
+            if needed != Needed::Everything {
+                self.drop_job(job);
+            }
             Ok(needed)
         })
     }
@@ -234,18 +228,10 @@ impl LedgerQueries for Notary {
         Box::pin(async move { self.standings.is_contested(self.asker.ask_each(&Ask::Standing).await) })
     }
 
-    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), assay_store::Error>> {
         Box::pin(async move {
-            Ok(match self.storage_state(job).await.map_err(store_unavailable)? {
-                StorageState::Running { pipeline, splits, included, .. } => {
-                    let elsewhere: BTreeSet<_> =
-                        included.iter().flat_map(|(_, parts)| parts.iter()).collect();
-                    let own = splits.parts().iter().filter(|part| !elsewhere.contains(part));
-                    own.chain(&pipeline.program.attachments).copied().collect()
-                }
-                StorageState::Kept { parts, .. } => Arc::unwrap_or_clone(parts),
-                _ => Vec::new(),
-            })
+            let state = self.storage_state(job).await.map_err(store_unavailable)?;
+            Ok((state.needed(), state.own_input()))
         })
     }
 }

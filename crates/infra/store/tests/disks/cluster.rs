@@ -51,6 +51,10 @@ pub struct World {
     pub is_backing_up: AtomicBool,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
+    /// Whether the ledger goes back to before `JOB` just when it is asked for those parts.
+    pub forgets_before_input: AtomicBool,
+    /// Whether `JOB` has ended without anybody's order to delete it.
+    pub has_failed: AtomicBool,
     /// The plan of `JOB`, if a restore has taken it back. That of its record is its listing's hash.
     pub awaited_plan: Mutex<Option<Hash>>,
     /// Uploads that the ledger knows beside `JOB`.
@@ -171,6 +175,7 @@ impl LedgerQueries for World {
                         bytes: 0,
                     })
                 }
+                _ if self.has_failed.load(Relaxed) => Fate::NoResult,
                 Needed::Nothing | Needed::Input { listing: None } => Fate::Deleted,
             })
         })
@@ -189,9 +194,12 @@ impl LedgerQueries for World {
         async { Ok(self.is_backing_up.load(Relaxed)) }.boxed()
     }
 
-    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>> {
+        if self.forgets_before_input.load(Relaxed) {
+            return async { Ok((Needed::Everything, Vec::new())) }.boxed();
+        }
         let input = if job == JOB { self.input.lock().unwrap().clone() } else { Vec::new() };
-        async { Ok(input) }.boxed()
+        async move { Ok((self.of(job).await?, input)) }.boxed()
     }
 }
 

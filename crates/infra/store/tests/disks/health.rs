@@ -152,8 +152,8 @@ impl LedgerQueries for EndsAmidTheSurvey<'_> {
         self.0.world.is_backing_up()
     }
 
-    fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
-        Box::pin(async { Ok(vec![piece(2, 100).name()]) })
+    fn input(&self, _: JobId) -> BoxFuture<'_, Result<(Needed, Vec<PieceRef>), Error>> {
+        Box::pin(async { Ok((Needed::Everything, vec![piece(2, 100).name()])) })
     }
 }
 

@@ -8,6 +8,7 @@ mod checklist;
 mod cluster;
 mod full;
 mod health;
+mod histories;
 mod input;
 mod many;
 mod routes;

@@ -29,6 +29,7 @@ use crate::{
     cluster, fetch,
 };
 
+mod error_pages;
 mod incoming;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -54,6 +55,11 @@ struct Contents {
     false_404s: u32,
     /// Whether listing a job's input loses it, and takes ten seconds.
     fails_input_slowly: bool,
+    /// Which requests a proxy answers with a page of its own and status 200, by their method or `LIST`, and their key or prefix.
+    gets_page: Option<fn(&str, &str) -> bool>,
+    /// Whether listings are well-formed, and yet name nothing.
+    lists_nothing: bool,
+    lacks_bulk_delete: bool,
 }
 
 type S3 = Arc<Mutex<Contents>>;
@@ -110,6 +116,13 @@ impl Contents {
     ) -> Option<Response> {
         let mut text = String::new();
         let headers = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
+        let (verb, subject) = match query.contains_key("list-type") {
+            true => ("LIST", query.get("prefix").map_or("", String::as_str)),
+            false => (method, key.as_str()),
+        };
+        if self.gets_page.is_some_and(|gets_page| gets_page(verb, subject)) {
+            return Some((headers, error_pages::PAGE).into_response());
+        }
         match (method, query.contains_key("uploadId")) {
             _ if self.is_frozen => return None,
             ("HEAD", _) if self.holds_probes => return None,
@@ -120,6 +133,9 @@ impl Contents {
             ("GET", _) if self.false_404s > 0 && key.contains('/') => {
                 self.false_404s -= 1;
                 return Some(StatusCode::NOT_FOUND.into_response());
+            }
+            ("POST", _) if query.contains_key("delete") && self.lacks_bulk_delete => {
+                return Some(StatusCode::NOT_IMPLEMENTED.into_response());
             }
             ("POST", _) if query.contains_key("delete") => {
                 let names = String::from_utf8_lossy(&body);
@@ -165,7 +181,8 @@ impl Contents {
                 },
             )
         };
-        let entries: BTreeSet<_> = self.objects.iter().filter_map(describe).collect();
+        let entries: BTreeSet<_> =
+            self.objects.iter().filter(|_| !self.lists_nothing).filter_map(describe).collect();
         format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(entries))
     }
 }
@@ -330,4 +347,13 @@ fn no_notary_withdraws_from_a_bucket_that_answers_none_or_is_only_slow() {
     ways.iter().for_each(|way| way.lock().unwrap().is_frozen = false);
     ways[1].lock().unwrap().delay = Duration::ZERO;
     assert_none_withdraws("the bucket is back");
+}
+
+#[test]
+fn a_server_that_deletes_only_single_objects_keeps_no_note_of_a_finished_upload() {
+    let (s3, endpoint) = serve();
+    s3.lock().unwrap().lacks_bulk_delete = true;
+    let part = Piece::from_bytes(vec![1; 9 << 20]);
+    block_on(async { open(&endpoint).await.save(JOB, Kind::Input, &part).await }).unwrap();
+    assert!(!s3.lock().unwrap().objects.keys().any(|name| name.starts_with("uploading/")));
 }

@@ -39,7 +39,7 @@ impl Notary {
         self.confirm_copies(job, writers).await?;
         let distinct: BTreeSet<_> = files.iter().map(|file| file.piece).collect();
         let listing = blocking(move || Ok(Piece::from_bytes(Listing::new(files).encode()))).await?;
-        self.store.save(job, Kind::Result, &listing).await?;
+        self.store.save_listing(job, &listing).await?;
         let root = match own_root {
             Some(piece) => self.read_root(job, piece).await?,
             None => listing.name().hash,
