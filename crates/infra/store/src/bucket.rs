@@ -41,8 +41,8 @@ pub struct Bucket {
 
 impl Bucket {
     /// Connects, and makes sure that the bucket can be listed.
-    pub async fn connect(&self) -> Result<Arc<dyn ObjectStore>, Error> {
-        let objects = self.client()?;
+    pub async fn connect(&self) -> Result<Arc<AmazonS3>, Error> {
+        let objects = self.build(self.builder()?)?;
         // Nothing is in this folder. A server that cannot list all of a large bucket may still list small ones.
         objects
             .list(Some(&"probe".into()))
@@ -54,22 +54,17 @@ impl Bucket {
     }
 
     /// As [`connect`](Self::connect), for a store's own bucket. Some servers can delete only one object a request.
-    pub(crate) async fn connect_as_owner(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+    pub(crate) async fn connect_as_owner(&self) -> Result<Arc<AmazonS3>, Error> {
         let objects = self.connect().await?;
         match objects.delete(&"probe/absent".into()).await {
             Ok(()) => Ok(objects),
-            Err(_) => Ok(self.build(self.builder()?.with_disable_bulk_delete(true))?),
+            Err(_) => self.build(self.builder()?.with_disable_bulk_delete(true)),
         }
     }
 
     /// Sends no request. A listed key that has [`ODD_KEY_MARK`](crate::ODD_KEY_MARK) in it cannot be read.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, Error> {
-        Ok(self.uploader()?)
-    }
-
-    /// A client that can also name a multipart upload by its id.
-    pub(crate) fn uploader(&self) -> Result<Arc<AmazonS3>, Error> {
-        self.build(self.builder()?)
+        Ok(self.build(self.builder()?)?)
     }
 
     fn build(&self, builder: AmazonS3Builder) -> Result<Arc<AmazonS3>, Error> {

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
+use assay_protocol::{FORMATS, OLDEST_WRITTEN_FORMAT, stamp};
 use object_store::ObjectStoreExt;
 
 use crate::{Error, Store, volume::Volume};
@@ -78,13 +78,21 @@ impl Store {
 
 impl Volume {
     pub async fn read_stamp(&self) -> Result<Option<bytes::Bytes>, Error> {
-        match self.objects.get(&stamp::FILE_NAME.into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?)),
+        let path = stamp::FILE_NAME.into();
+        let found = match self.get_doubting_absence(&path, Default::default()).await? {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        // A damaged stamp is overwritten, which a later release's must not be.
+        if stamp::check(Some(&found), true) == Ok(None) && !stamp::is_of_earlier_release(Some(&found)) {
+            self.check_is_listed_as(&path, found.len() as u64).await?;
         }
+        Ok(Some(found))
     }
 
+    /// Whether there is a file of a stamp's size. A proxy's page is empty, or longer.
     pub async fn is_stamped(&self) -> bool {
-        self.objects.head(&stamp::FILE_NAME.into()).await.is_ok()
+        let sizes = 1..=stamp::encode(FORMATS.newest).len() as u64;
+        self.objects.head(&stamp::FILE_NAME.into()).await.is_ok_and(|found| sizes.contains(&found.size))
     }
 }

@@ -20,6 +20,7 @@
 mod arriving;
 mod body;
 mod bucket;
+mod bucket_doubts;
 mod bucket_probe;
 mod bucket_replies;
 mod checklist;

@@ -203,6 +203,11 @@ impl PeerStore {
         Ok(self.client().call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
     }
 
+    /// Has later requests dial afresh. Whatever swallowed a ping may have dropped the other kept connections too.
+    pub fn forget_connections(&self) {
+        self.clients.send_replace(self.client().apart());
+    }
+
     async fn read(&self, method: Method, key: Key, excerpt: Option<Excerpt>) -> Result<(u64, Body), Error> {
         let send = async |client: Client| {
             let mut request = object_request(method.clone(), key, Body::empty());
@@ -228,11 +233,11 @@ impl PeerStore {
             }
             answer
         };
-        // A `HEAD` is answered only once the whole object has been read, so its silence says nothing.
+        // A `HEAD` may be slow only because its object is large. The second then follows the first through the page cache.
         let request = async {
             tokio::select! {
                 answer = send(kept.clone()) => answer,
-                Some(answer) = async { Some(send_anew.await).filter(is_answer) }, if method == Method::GET => answer,
+                Some(answer) = async { Some(send_anew.await).filter(is_answer) } => answer,
             }
         };
         let response =

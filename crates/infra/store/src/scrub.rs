@@ -3,6 +3,9 @@
 //! A crash or a restore may have damaged whatever it changed. So at its start a notary reads each job that it has not
 //! [vouched](Chore::Vouch) for as it lies now, and confirms nothing until then. Everything is read once a week besides, at a
 //! pace that jobs do not feel, and that pass goes on from its place after a restart.
+//!
+//! A drain ends with a disk being wiped, which may have the last good copy of something. So during one, each notary that stays reads
+//! all that it has before it confirms anything.
 
 use std::{fs, io, path::Path, time::SystemTime};
 
@@ -19,7 +22,7 @@ use crate::{
     Error, Key, Kind, Store,
     checklist::{Chore, FILE_AS_BYTES, ScrubPlace, Size},
     pack,
-    params::{SCRUB_EVERY, SCRUB_REST_MIN, VOUCH_EVERY},
+    params::{SCRUB_EVERY, SCRUB_REST_MIN, SURVEY_REST_MIN, VOUCH_EVERY},
     unfinished::is_unfinished,
 };
 
@@ -27,6 +30,12 @@ use crate::{
 const READING_ONE_IN: u32 = 10;
 /// A byte of the smallest packed objects is this many times the work of a large file's.
 const PACKED_WORK_FACTOR: u64 = 16;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    WhatHasChanged,
+    All,
+}
 
 /// A pass that is under way.
 struct Pace {
@@ -42,20 +51,31 @@ impl Store {
         }
         self.repair_state.lock().unwrap().is_unread = true;
         self.volume.checklist.forget_oldest(Chore::Vouch);
-        let mut failures = 0;
-        while let (began, Err(error)) = (Instant::now(), self.read_what_has_changed().await) {
-            tracing::warn!(%error, "cannot check the stored copies");
-            failures += 1;
-            sleep(backoff(failures).max(began.elapsed())).await;
+        self.read_until_done(Reading::WhatHasChanged).await;
+        if !self.draining.is_empty() && !self.draining.contains(&self.me) {
+            // The copies that it takes over are read too.
+            while !self.repair_state.lock().unwrap().has_caught_up {
+                sleep(SURVEY_REST_MIN).await;
+            }
+            self.read_until_done(Reading::All).await;
         }
         self.repair_state.lock().unwrap().is_unread = false;
         tokio::join!(self.keep_vouching(), self.keep_making_passes());
     }
 
-    async fn read_what_has_changed(&self) -> Result<(), Error> {
+    async fn read_until_done(&self, reading: Reading) {
+        let mut failures = 0;
+        while let (began, Err(error)) = (Instant::now(), self.read_at_once(reading).await) {
+            tracing::warn!(%error, "cannot check the stored copies");
+            failures += 1;
+            sleep(backoff(failures).max(began.elapsed())).await;
+        }
+    }
+
+    async fn read_at_once(&self, reading: Reading) -> Result<(), Error> {
         let mut outcome = Ok(());
         for job in self.volume.jobs().await? {
-            if self.volume.checklist.begin(job, Chore::Vouch, ()).await.done().is_none() {
+            if reading == Reading::All || self.volume.checklist.begin(job, Chore::Vouch, ()).await.done().is_none() {
                 let read = self.read_job(first_key(job), None).await;
                 if read.is_ok() {
                     self.vouch_for(job).await;
@@ -210,6 +230,33 @@ mod tests {
 
     use super::*;
     use crate::Object;
+
+    #[tokio::test]
+    async fn during_a_drain_nothing_is_confirmed_before_a_copy_that_rotted_in_place_is_found() {
+        let (dir, piece) = (tempfile::tempdir().unwrap(), Piece::from_bytes(vec![1; 2 * pack::PACKED_BYTES_MAX]));
+        let [staying, leaving] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
+        let store = Store::on_disks(dir.path(), &staying, &[]).unwrap().without(&[leaving.id()]);
+        let key = Kind::Input.key(JobId(1), piece.name().hash);
+        store.volume.put(key, Object::from_piece(&piece)).await.unwrap();
+        fs::write(store.file(key).unwrap(), "rot").unwrap();
+        // The job is vouched for as it lies, and is too large to be read afresh at every start.
+        while !store.volume.checklist.has(key.job, Chore::Vouch) {
+            let check = store.volume.checklist.begin(key.job, Chore::Vouch, ()).await;
+            check.finish(Size { work_bytes: u64::MAX, disk_bytes: 0 });
+            sleep(SCRUB_REST_MIN).await;
+        }
+        store.repair_state.lock().unwrap().has_caught_up = true;
+        let until_read = async {
+            while store.health().is_unread {
+                sleep(SCRUB_REST_MIN).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = store.keep_scrubbing() => unreachable!(),
+            () = until_read => assert!(store.volume.is_corrupt(key)),
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_pass_goes_on_from_its_place_and_the_next_one_reads_the_rest() {

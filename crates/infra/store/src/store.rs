@@ -135,13 +135,13 @@ impl Store {
         let objects = bucket.connect_as_owner().await?;
         let probe = format!("probe-{me}").into();
         let written = async { objects.put(&probe, "".into()).await.and(objects.delete(&probe).await) };
-        let (written, mut volume) = (written.await, Volume::in_bucket(objects));
+        let (written, mut volume) = (written.await, Volume::in_bucket(objects.clone()));
         match written {
             // A bucket that has filled up must still serve its results, and only a notary can free it.
             Err(error) if volume.is_stamped().await => tracing::error!(%error, "the bucket takes no writes"),
             written => written.map_err(|cause| bucket.unusable(&cause))?,
         }
-        let uploads = UploadNotes::new(bucket.uploader()?, me);
+        let uploads = UploadNotes::new(objects, me);
         if let Err(error) = uploads.abort_all().await {
             tracing::warn!(%error, "cannot abort the uploads that a crash has left in the bucket");
         }

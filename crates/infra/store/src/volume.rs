@@ -14,7 +14,7 @@ use assay_dataflow::JobId;
 use assay_limits::DiskReserve;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
-    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart,
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, aws::AmazonS3,
     local::LocalFileSystem,
 };
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -47,7 +47,8 @@ const BUCKET_WRITES_AT_ONCE: usize = 256;
 /// A disk folder or a bucket, with what this process knows about the objects in it.
 pub(crate) struct Volume {
     pub objects: Arc<dyn ObjectStore>,
-    /// `None` for a disk.
+    /// These two are `None` for a disk.
+    pub bucket: Option<Arc<AmazonS3>>,
     pub uploads: Option<UploadNotes>,
     /// These two are `None` for a bucket.
     dir: Option<PathBuf>,
@@ -95,7 +96,7 @@ impl Volume {
     fn in_folder(dir: PathBuf, open_pack: PackOpener, checklist: Checklist) -> Result<Self, Error> {
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
-        let volume = Self::in_bucket(Arc::new(objects));
+        let volume = Self::new(Arc::new(objects));
         Ok(Self {
             packs: Some(Packs::new(&dir, open_pack, volume.repair_trigger.clone(), checklist.clone())),
             checklist,
@@ -106,10 +107,15 @@ impl Volume {
         })
     }
 
-    pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
+    pub fn in_bucket(bucket: Arc<AmazonS3>) -> Self {
+        Self { bucket: Some(bucket.clone()), ..Self::new(bucket) }
+    }
+
+    fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let (corrupt, collected, synced, repair_trigger) = Default::default();
         Self {
             objects,
+            bucket: None,
             uploads: None,
             dir: None,
             packs: None,
@@ -265,16 +271,23 @@ impl Volume {
             Some(packs) => packs.get(key).await,
             None => Ok(None),
         };
-        let object = match packed {
-            Ok(Some(read)) => Object::from_chunk(read.map_err(|error| self.failed_read(key, error))?),
+        let (whole_bytes, object) = match packed {
+            Ok(Some(read)) => {
+                let whole = read.map_err(|error| self.failed_read(key, error))?;
+                (whole.len() as u64, Object::from_chunk(whole))
+            }
             Ok(None) => self.open_alone(key, excerpt).await?,
             Err(unopened) => self.open_alone(key, excerpt).await.map_err(|error| error.worse(unopened))?,
         };
         let object = object.verified_for(key, excerpt);
         let (volume, bytes) = (self.clone(), object.bytes);
-        let chunks = object.chunks.map_err(move |error| match error {
-            Error::Corrupt(_) => volume.bad_copy(key, &error),
-            other => volume.failed_read(key, other),
+        let chunks = object.chunks.or_else(move |error| {
+            let volume = volume.clone();
+            async move {
+                let Error::Corrupt(_) = error else { return Err(volume.failed_read(key, error)) };
+                volume.check_was_the_object(&key.path(), whole_bytes).await?;
+                Err(volume.bad_copy(key, &error))
+            }
         });
         Ok(Object { bytes, chunks: chunks.boxed() })
     }
@@ -290,38 +303,23 @@ impl Volume {
         Error::Corrupt(key)
     }
 
-    /// A proxy whose server is down answers 404 to everything, and so does S3 for a bucket that is not there. So an object
-    /// is absent from a bucket only if it is so both before and after a listing that works.
-    async fn get_doubting_absence(
-        &self,
-        key: Key,
-        excerpt: Option<Excerpt>,
-    ) -> Result<object_store::Result<object_store::GetResult>, Error> {
-        let path = &key.path();
-        let get = || self.objects.get_opts(path, GetOptions::new().with_range(excerpt.map(Excerpt::range)));
-        match get().await {
-            Err(object_store::Error::NotFound { .. }) if !self.is_on_disk() => {
-                self.objects.list_with_delimiter(Some(path)).await?;
-                Ok(get().await)
-            }
-            answer => Ok(answer),
-        }
-    }
-
-    async fn open_alone(&self, key: Key, excerpt: Option<Excerpt>) -> Result<Object, Error> {
-        let found = match self.get_doubting_absence(key, excerpt).await? {
+    /// It also returns the size of the whole copy.
+    async fn open_alone(&self, key: Key, excerpt: Option<Excerpt>) -> Result<(u64, Object), Error> {
+        let options = GetOptions::new().with_range(excerpt.map(Excerpt::range));
+        let found = match self.get_doubting_absence(&key.path(), options).await? {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
             found => found.map_err(|error| self.failed_read(key, error))?,
         };
         let bytes = found.range.end - found.range.start;
-        Ok(match found.payload {
+        let object = match found.payload {
             // The library would read it 8 KiB at a time, with a trip to another thread for each.
             GetResultPayload::File(mut file, _) => {
                 io::Seek::seek(&mut file, io::SeekFrom::Start(found.range.start))?;
                 Object::from_reader(bytes, file)
             }
             GetResultPayload::Stream(chunks) => Object { bytes, chunks: chunks.err_into().boxed() },
-        })
+        };
+        Ok((found.meta.size, object))
     }
 
     /// The size of our copy, if it is good and would outlast a power cut.

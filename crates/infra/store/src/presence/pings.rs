@@ -57,6 +57,9 @@ impl Store {
         let answer =
             timeout(SUSPECT_AFTER, peer.ping(Ping { is_behind: missed > 0, has_started, kind, silent }))
                 .await;
+        if answer.is_err() {
+            peer.forget_connections();
+        }
         presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
         let pong = answer.ok().and_then(Result::ok);
         *presence.disk_delay.lock().unwrap() = pong.as_ref().map(|pong| pong.disk_delay);

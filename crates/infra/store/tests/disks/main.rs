@@ -161,9 +161,7 @@ async fn a_read_gets_past_connections_that_were_dropped_in_silence() {
     assert_eq!(reader.load(key).await.map(|bytes| Hash::of(&bytes)), Ok(key.name));
 }
 
-/// Expected to fail: see journal/bugs/confirmation-waits-on-dropped-connections.md.
 #[tokio::test]
-#[should_panic(expected = "no new connection was tried")]
 async fn a_confirmation_gets_past_connections_that_were_dropped_in_silence() {
     let (cluster, piece) = (Cluster::of(5), piece(1, 100));
     let key = cluster.save_fully(Kind::Result, &piece).await;

@@ -1,0 +1,54 @@
+//! What it takes to call a bucket's object missing or damaged.
+//!
+//! A proxy whose server is away may answer every read with 404, or with a page of its own and status 200. Either would pass for a
+//! loss, and a job that has lost its input fails. So such a reply counts only if the bucket's listing bears it out.
+
+use object_store::{
+    GetOptions, GetResult,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
+
+use crate::{Error, volume::Volume};
+
+impl Volume {
+    /// The outer error says nothing of the object. An object is absent from a bucket only if it is not found both before and after
+    /// a listing that lacks it.
+    pub async fn get_doubting_absence(
+        &self,
+        path: &Path,
+        options: GetOptions,
+    ) -> Result<object_store::Result<GetResult>, Error> {
+        let first = self.objects.get_opts(path, options.clone()).await;
+        if self.is_on_disk() || !matches!(first, Err(object_store::Error::NotFound { .. })) {
+            return Ok(first);
+        }
+        let listed = self.listed_bytes(path).await?;
+        match self.objects.get_opts(path, options).await {
+            Err(object_store::Error::NotFound { .. }) if listed.is_some() => Err(contradicted(path)),
+            second => Ok(second),
+        }
+    }
+
+    /// Fails unless a reply with wrong contents, which gave the object's size as `bytes`, has the size that is listed.
+    pub async fn check_is_listed_as(&self, path: &Path, bytes: u64) -> Result<(), Error> {
+        if self.is_on_disk() || self.listed_bytes(path).await? == Some(bytes) { Ok(()) } else { Err(contradicted(path)) }
+    }
+
+    /// Fails unless such a reply was the stored object. Among a million objects some are as long as any page, so the stamp
+    /// must read right too.
+    pub async fn check_was_the_object(&self, path: &Path, bytes: u64) -> Result<(), Error> {
+        self.check_is_listed_as(path, bytes).await?;
+        if self.is_on_disk() || self.is_stamped().await { Ok(()) } else { Err(contradicted(path)) }
+    }
+
+    async fn listed_bytes(&self, path: &Path) -> Result<Option<u64>, Error> {
+        let bucket = self.bucket.as_ref().expect("a disk is not doubted");
+        let page = bucket.list_paginated(Some(path.as_ref()), PaginatedListOptions::default()).await?;
+        Ok(page.result.objects.iter().find(|object| object.location == *path).map(|object| object.size))
+    }
+}
+
+fn contradicted(path: &Path) -> Error {
+    Error::Unavailable(format!("the answer for {path} was not the bucket's own: check any proxy before it"))
+}
