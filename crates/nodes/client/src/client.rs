@@ -597,7 +597,7 @@ impl Client {
         self.edit(|client| async move { client.delete(path).await }).await
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.call(Method::GET, path, Bytes::new(), Duration::ZERO).await
     }
 

@@ -1,13 +1,17 @@
 //! Checking a job's input files before anything is asked of the grid.
 
 pub(crate) mod earlier;
+mod kept;
+mod streamed;
 
 use std::{
     io::Read,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, bail, ensure};
+use assay_api::{DatasetContents, notary::in_result};
 use assay_program::{InputFile, read_saved_text, shown_name};
 use indicatif::ProgressBar;
 
@@ -32,61 +36,106 @@ pub struct LocalFile {
     pub bytes: Option<u64>,
     /// The first byte, which tells a planner the format.
     pub head: Vec<u8>,
+    origin: Origin,
+}
+
+/// Where a [`LocalFile`]'s bytes come from.
+#[derive(Clone)]
+enum Origin {
+    ThisMachine,
+    Result,
+    Dataset(Arc<DatasetContents>),
 }
 
 impl InputSource {
     /// Checks the names on a command line. `-` is the standard input, and `@LIST` stands for the names in the file
     /// `LIST`, one a line.
     pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {
-        let names = expand_lists(names)?;
+        Self::of_names(&expand_lists(names)?, |_| None)
+    }
+
+    /// The input that has exactly these names, in this order. `streamed` gives the file of a name that stands for stored bytes.
+    ///
+    /// The notaries read an input that is all URLs and results. Any other is read here, since one part may hold records of two files.
+    pub(crate) fn of_names(
+        names: &[PathBuf],
+        streamed: impl Fn(&Path) -> Option<LocalFile>,
+    ) -> anyhow::Result<Self> {
         ensure!(
             names.iter().filter(|name| **name == *STDIN).count() < 2,
             "the standard input can be read only once"
         );
-        let urls = names
-            .iter()
-            .flat_map(|name| name.to_str())
-            .filter(|name| IMPORT_SCHEMES.iter().any(|scheme| name.starts_with(scheme)));
-        let urls: Vec<String> = urls.map(String::from).collect();
-        match urls.len() {
-            0 => names.iter().map(|path| LocalFile::inspect(path)).collect::<Result<_, _>>().map(Self::Files),
-            all if all == names.len() => Ok(Self::Bucket(urls)),
-            _ => {
-                bail!("local files and URLs cannot be mixed; give each to its own source of `assay job open`")
-            }
+        if !names.is_empty() && names.iter().all(|name| is_url(name) || is_result(name)) {
+            return Ok(Self::Bucket(names.iter().map(|name| name.display().to_string()).collect()));
         }
+        ensure!(
+            !names.iter().any(|name| is_url(name)),
+            "local files and URLs cannot be mixed; give each to its own source of `assay job open`"
+        );
+        let file = |name: &PathBuf| streamed(name).map_or_else(|| LocalFile::inspect(name), Ok);
+        names.iter().map(file).collect::<Result<_, _>>().map(Self::Files)
     }
 
     /// What messages and the receipt call each file.
     pub fn names(&self) -> Vec<String> {
         match self {
-            Self::Files(files) => files.iter().map(|local| local.file.name.clone()).collect(),
+            Self::Files(files) => files.iter().flat_map(LocalFile::names).collect(),
             Self::Bucket(urls) => urls.iter().map(|url| shown_name(url)).collect(),
         }
     }
+
+    /// The files that this machine reads.
+    pub(crate) fn local_files(&self) -> &[LocalFile] {
+        match self {
+            Self::Files(files) => files,
+            Self::Bucket(_) => &[],
+        }
+    }
+
+    /// Whether some of it is gone once it has been read.
+    pub(crate) fn has_pipes(&self) -> bool {
+        self.local_files().iter().any(|file| file.bytes.is_none())
+    }
 }
 
-fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+pub(crate) fn is_url(name: &Path) -> bool {
+    name.to_str().is_some_and(|name| IMPORT_SCHEMES.iter().any(|scheme| name.starts_with(scheme)))
+}
+
+pub(crate) fn is_result(name: &Path) -> bool {
+    name.to_str().and_then(in_result).is_some()
+}
+
+/// These names, with those of each `@LIST` in its place. No list is left among them.
+pub(crate) fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
-    for name in names {
-        let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
-            expanded.push(name.clone());
-            continue;
-        };
-        let text = read_saved_text(list.as_ref()).with_context(|| format!("cannot read the list {list}"))?;
-        ensure!(!text.trim().is_empty(), "the list {list} names no file");
-        expanded.extend(
-            text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty()).map(PathBuf::from),
-        );
-    }
-    Ok(expanded)
+    names.iter().try_for_each(|name| spell_out(name, &[], &mut expanded)).map(|()| expanded)
+}
+
+/// `within` has the lists that lead to `name`.
+fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyhow::Result<()> {
+    let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
+        expanded.push(name.into());
+        return Ok(());
+    };
+    ensure!(!within.contains(&list), "the list {list} names itself");
+    let text = read_saved_text(list.as_ref()).with_context(|| format!("cannot read the list {list}"))?;
+    ensure!(!text.trim().is_empty(), "the list {list} names no file");
+    let within = [within, &[list]].concat();
+    let mut lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
+    lines.try_for_each(|line| spell_out(line.as_ref(), &within, expanded))
 }
 
 impl LocalFile {
     /// Checks that the file can be read, and notes its size and first byte. Nothing is read from a pipe.
     pub fn inspect(path: &Path) -> anyhow::Result<Self> {
         if path == STDIN {
-            return Ok(Self { file: InputFile::stdin(STDIN), bytes: None, head: Vec::new() });
+            return Ok(Self {
+                file: InputFile::stdin(STDIN),
+                bytes: None,
+                head: Vec::new(),
+                origin: Origin::ThisMachine,
+            });
         }
         let name = shown_name(&path.to_string_lossy());
         if !path.exists()
@@ -101,13 +150,12 @@ impl LocalFile {
         if file.bytes().is_some() {
             file.open().and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
         }
-        Ok(Self { bytes: file.bytes(), file, head })
+        Ok(Self { bytes: file.bytes(), file, head, origin: Origin::ThisMachine })
     }
 
-    /// The same file, under another name in messages and on the receipt.
-    pub(crate) fn named(mut self, name: String) -> Self {
-        self.file.name = name;
-        self
+    /// Whether it comes from the grid's store, where every read of it costs a notary a read of all of it.
+    pub(crate) fn is_streamed(&self) -> bool {
+        !matches!(self.origin, Origin::ThisMachine)
     }
 
     pub(crate) fn input_file(&self) -> &InputFile {
@@ -182,5 +230,19 @@ mod tests {
             assert_eq!(expand(saved.as_bytes()).unwrap(), ["a b", "c"].map(PathBuf::from));
         }
         assert!(expand(b"\xff\xfea\0").unwrap_err().ends_with("it is not text in UTF-8; save it as that"));
+    }
+
+    #[test]
+    fn lists_within_lists_are_spelled_out_in_place_unless_one_names_itself() {
+        let dir = tempfile::tempdir().unwrap();
+        let list = |name: &str, text: String| {
+            std::fs::write(dir.path().join(name), text).unwrap();
+            format!("@{}/{name}", dir.path().display())
+        };
+        let middle = list("middle", format!("{}\nc", list("inner", "b".into())));
+        let outer = list("outer", format!("a\n{middle}\nd"));
+        assert_eq!(expand_lists(&[outer.clone().into()]).unwrap(), ["a", "b", "c", "d"].map(PathBuf::from));
+        list("inner", outer.clone());
+        assert!(expand_lists(&[outer.into()]).unwrap_err().to_string().ends_with("outer names itself"));
     }
 }

@@ -21,6 +21,7 @@ mod exchange;
 mod failover;
 mod fetch;
 mod input;
+mod keys;
 mod known;
 mod measured_input;
 mod notaries;

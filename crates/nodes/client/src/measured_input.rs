@@ -13,9 +13,17 @@ pub(crate) enum MeasuredInput<'a> {
 impl MeasuredInput<'_> {
     pub fn file_list(&self) -> Result<assay_api::FileList, Error> {
         Ok(match self {
-            Self::Files(files) => Submission::file_list(files.iter().map(|file| &file.input_file().name))?,
+            Self::Files(files) => Submission::file_list(files.iter().flat_map(LocalFile::names))?,
             Self::Urls(_, measured) => measured.list,
         })
+    }
+
+    /// Whether the size of the file at this place is known only once it has been read.
+    pub fn is_unsized(&self, at: usize) -> bool {
+        match self {
+            Self::Files(files) => files[at].bytes.is_none(),
+            Self::Urls(_, measured) => measured.files[at].bytes.is_none(),
+        }
     }
 
     pub fn samples(&self) -> Vec<InputSample> {

@@ -20,7 +20,7 @@ use std::{
 
 use assay_api::{Admission, Cause, notary::BUSY};
 use assay_commitment::{Hash, NodeId};
-use assay_dataflow::JobId;
+use assay_dataflow::{DatasetName, JobId};
 use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
 use assay_protocol::placement::{INPUT_COPIES_MIN, score};
 use assay_web_client::Pause;
@@ -47,6 +47,19 @@ pub(crate) enum Purpose {
     Measure,
     Upload(JobId),
     Download(JobId),
+    Dataset(DatasetName),
+}
+
+impl Purpose {
+    /// Asks for a fresh capability, and the notaries that take it.
+    pub async fn admission(self, client: &Client) -> Result<Admission, Error> {
+        match self {
+            Self::Measure => client.measure_capability().await,
+            Self::Upload(job) => client.upload_capability(job).await,
+            Self::Download(job) => client.download_capability(job).await,
+            Self::Dataset(id) => client.dataset_capability(id).await,
+        }
+    }
 }
 
 /// Which notary to try first for a transfer.
@@ -86,11 +99,7 @@ struct Notary {
 
 impl NotaryList {
     async fn renew(&self) -> Result<(), Error> {
-        self.accept(match self.purpose {
-            Purpose::Measure => self.client.measure_capability().await?,
-            Purpose::Upload(job) => self.client.upload_capability(job).await?,
-            Purpose::Download(job) => self.client.download_capability(job).await?,
-        });
+        self.accept(self.purpose.admission(&self.client).await?);
         Ok(())
     }
 

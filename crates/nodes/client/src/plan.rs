@@ -1,6 +1,8 @@
 //! Planning a job's pipeline from its input: the interface, and its implementations for k-mer counting and for
 //! users' pipelines.
 
+use std::collections::BTreeSet;
+
 use anyhow::{bail, ensure};
 use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
@@ -210,9 +212,11 @@ pub(crate) fn check_size(
     Ok(())
 }
 
-/// A dataset as the planner sees it: like FASTA with as many bases.
-pub(crate) fn sample_of(dataset: &assay_api::Dataset) -> InputSample {
-    (Some(dataset.bytes.saturating_mul(4)), vec![b'>'])
+/// A dataset as the planner sees it: like FASTA with as many bases. That goes by its parts, which never change. Its size in the
+/// store drops when its own job ends.
+pub(crate) fn sample_of(dataset: &assay_api::DatasetContents) -> InputSample {
+    let bytes: u64 = BTreeSet::from_iter(&dataset.parts).iter().map(|part| part.bytes).sum();
+    (Some(bytes.saturating_mul(4)), vec![b'>'])
 }
 
 pub(crate) fn pipes(input: &[InputSample]) -> usize {

@@ -4,10 +4,12 @@
 //! does, by cutting its files again and skipping the parts that are saved.
 
 use anyhow::{Context, bail, ensure};
-use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadRoom, UploadSources, UploadedSource};
+use assay_api::{
+    AnnouncedSource, Cause, Closing, NewUpload, Upload, UploadRoom, UploadSources, UploadedSource,
+};
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, InputSummary};
+use assay_program::{Catalog, CutOptions};
 use assay_tidewater::{Params, plan};
 use indicatif::ProgressBar;
 
@@ -15,9 +17,14 @@ use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
     input::ReadOptions,
-    plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_bases, declared_sample, pipes},
+    measured_input::MeasuredInput,
+    plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_sample, pipes},
+    submit::is_conflict,
     upload::{EarlyWork, Uploader},
 };
+
+/// The first version of the k-mer program whose release gave a source's parts a least size.
+const LARGER_PARTS_SINCE_VERSION: u32 = 6;
 
 impl Client {
     /// Opens an upload that has this many sources. The same key finds the same upload.
@@ -70,35 +77,55 @@ impl Client {
         let input = self.measured(input, options, progress).await?;
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
         let samples = input.samples();
-        let declared_bases = declared_bases(upload.input_bytes);
-        let cutting = match declared_bases {
-            Some(bases) => plan::cutting_for_declared(&upload.draft, bases, pipes(&samples) * sources.len()),
-            None => plan::cutting_for_source(&upload.draft, bases(&samples), pipes(&samples), sources.len()),
+        let (draft, count) = (&upload.draft, sources.len());
+        let save = |cutting| {
+            self.save_source((&upload, index, count), (&input, options), cutting, catalog, progress)
         };
+        let cutting = match declared_bases(upload.input_bytes) {
+            Some(bases) => plan::cutting_for_declared(draft, bases, pipes(&samples) * count),
+            None => plan::cutting_for_source(draft, bases(&samples), pipes(&samples), count),
+        };
+        // The ledger knows a finished source by its parts. Either the release that opened the upload has cut those, or a later one.
+        if draft.program.version < LARGER_PARTS_SINCE_VERSION && pipes(&samples) == 0 {
+            match save(plan::cutting(draft, bases(&samples), 0, count)).await {
+                Err(refusal) if is_conflict(&refusal) && sources[index as usize].is_some() => {
+                    progress.reset()
+                }
+                outcome => return outcome,
+            }
+        }
+        save(cutting).await
+    }
 
-        let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);
+    async fn save_source(
+        &self,
+        (upload, index, sources): (&Upload, u32, usize),
+        (input, options): (&MeasuredInput<'_>, ReadOptions),
+        cutting: CutOptions,
+        catalog: &dyn Catalog,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let (uploader, program) = (Uploader::new(self, upload, progress), catalog.load(&upload.draft, &[])?);
         let work = EarlyWork {
             client: self,
-            upload: &upload,
+            upload,
             planner: planner(&upload.draft)?,
             fleet: self.fleet().await?,
             samples: &input.samples(),
-            sources: Some(sources.len() as u32),
-            declared_bases,
+            sources: Some(sources as u32),
+            declared_bases: declared_bases(upload.input_bytes),
             saved: &uploader.saved,
             progress,
         };
-        let ((parts, inputs), _) =
-            work.during(uploader.save_input(&input, program, cutting, options)).await?;
+        let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
-        let is_dry = |((size, _), read): (&InputSample, &InputSummary)| size.is_none() && read.records == 0;
         ensure!(
-            !input.samples().iter().zip(&inputs).any(is_dry),
+            !inputs.iter().enumerate().any(|(at, read)| input.is_unsized(at) && read.records == 0),
             "a pipe brought no reads, so source {index} is not finished. If it should have none, give it an empty file"
         );
         let mut source = UploadedSource { index, parts, inputs, allow_repeats: options.allow_repeats };
         loop {
-            match uploader.retry_through_outages(|| self.finish_source(id, &source)).await {
+            match uploader.retry_through_outages(|| self.finish_source(upload.id, &source)).await {
                 Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
                     uploader.renew_acks(source.parts.iter_mut()).await?
                 }

@@ -9,19 +9,20 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use assay_api::{
-    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, notary::parse_bearer,
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
+    notary::{Measured, parse_bearer},
     signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, CutError, CutOptions, Program};
+use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
 use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, RoomOptions,
+    Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
     measured_input::MeasuredInput,
@@ -36,7 +37,7 @@ pub struct JobRequest {
     pub plan: Box<dyn JobPlanner>,
     /// What is uploaded for the job to read.
     pub input: InputSource,
-    /// The datasets that it reads too.
+    /// The datasets whose parts it reads too, where they lie.
     pub datasets: Vec<DatasetContents>,
     /// The room that it takes.
     pub room: RoomOptions,
@@ -56,7 +57,40 @@ impl JobRequest {
 
     /// All that the job reads, as its planner needs to know it.
     fn samples(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
-        self.datasets.iter().map(|it| sample_of(&it.dataset)).chain(self.sizes_of(uploaded)).collect()
+        self.datasets.iter().map(sample_of).chain(self.sizes_of(uploaded)).collect()
+    }
+
+    /// The datasets that it reads where they lie, and those that are among its files.
+    fn all_datasets(&self) -> Vec<&DatasetContents> {
+        self.datasets.iter().chain(self.input.datasets()).collect()
+    }
+
+    /// The grid makes this check only for the datasets that it is told of.
+    fn check_can_recut(&self, draft: &Pipeline, catalog: &dyn Catalog) -> anyhow::Result<()> {
+        for contents in self.input.datasets() {
+            for packed_by in &contents.packed_by {
+                if let Err(why) = catalog.can_read(&draft.program, packed_by, InputUse::Alone) {
+                    bail!("this job cannot read dataset {}: {why}", contents.dataset.id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What the receipt is to say of the uploaded files, once they have been `read`. One that a dataset has too is refused.
+    fn summaries(&self, read: Vec<InputSummary>) -> anyhow::Result<Vec<InputSummary>> {
+        let files = self.input.local_files();
+        let kept = |at: usize| Some(&files.get(at)?.dataset()?.files);
+        if !self.options.allow_repeats {
+            let new: Vec<_> =
+                (0..read.len()).filter(|&at| kept(at).is_none()).map(|at| read[at].clone()).collect();
+            repeats::check_datasets(&self.all_datasets(), &new)?;
+        }
+        Ok(read
+            .into_iter()
+            .enumerate()
+            .flat_map(|(at, file)| kept(at).cloned().unwrap_or(vec![file]))
+            .collect())
     }
 
     /// What is uploaded, as measured or as declared.
@@ -99,11 +133,26 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<(JobId, bool)> {
+        match Box::pin(self.open_and_complete(request, catalog, progress)).await {
+            Err(refusal) if is_conflict(&refusal) => {
+                Ok((self.job_of_same_request(request).await?.ok_or(refusal)?, true))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn open_and_complete(
+        &self,
+        request: &JobRequest,
+        catalog: &dyn Catalog,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<(JobId, bool)> {
         let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
         let measured = self.measured(input, *options, progress).await?;
+        repeats::check_included(&request.datasets)?;
         if !options.allow_repeats {
-            repeats::check_datasets(&request.datasets, &[])?;
+            repeats::check_datasets(&request.all_datasets(), &[])?;
         }
         let samples = request.samples(&measured);
         let mut draft = valid(request.draft(&samples, fleet))?;
@@ -111,6 +160,7 @@ impl Client {
             request.datasets.iter().flat_map(|it| &it.packed_by).filter(|by| by.name == draft.program.name);
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
         draft.program.version = versions_max.fold(draft.program.version, u32::min);
+        request.check_can_recut(&draft, catalog)?;
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -142,15 +192,19 @@ impl Client {
         // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
         // Opening the upload again then finds that job.
         if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
+            ensure!(!input.has_pipes(), overtaken(key, upload.id));
             upload = self.open_upload(&opening).await?;
             progress.reset();
             outcome = self.complete(request, &upload, &measured, fleet, program, progress).await;
         }
+        // A pipe that ends in the middle of a record is more likely a broken download than a malformed file. And what streams from the
+        // store is checked against its hash only at its end.
+        let may_be_bad_transfer =
+            pipes(&measured.samples()) > 0 || input.local_files().iter().any(LocalFile::is_streamed);
         match outcome {
             Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
             Err(error) if upload.submitted_input.is_some() => Err(error),
-            // A pipe that ends in the middle of a record is more likely a broken download than a malformed file.
-            Err(error) if is_malformed(&error) && pipes(&measured.samples()) == 0 => {
+            Err(error) if is_malformed(&error) && !may_be_bad_transfer => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
                 let _ = self.abandon_upload(upload.id).await;
                 Err(error)
@@ -244,7 +298,10 @@ impl Client {
         let cutting = request.cutting(&upload.draft, input);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
-            let MeasuredInput::Files(files) = input else { return Ok(()) };
+            let files = match input {
+                MeasuredInput::Files(files) => files,
+                MeasuredInput::Urls(_, found) => return check_versions_known(found, key, upload.id),
+            };
             let cutter = Cutter::start(program, files, cutting, *options, progress);
             let parts = PieceTable(arrange(cutter.names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
@@ -273,9 +330,7 @@ impl Client {
             }
             None => (saving.await?, None),
         };
-        if !options.allow_repeats {
-            repeats::check_datasets(datasets, &inputs)?;
-        }
+        let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
         let names = arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
@@ -380,6 +435,27 @@ fn key_reused(key: &str, job: JobId) -> Error {
         "the key \"{key}\" already made job {job}, from other input; choose another key, or delete that job"
     );
     Cause::Conflict.because(message).into()
+}
+
+/// What has been read of a pipe is gone, so the submission cannot begin again.
+fn overtaken(key: &str, job: JobId) -> String {
+    format!(
+        "another command with the key \"{key}\" has made job {job} meanwhile, and a pipe cannot be read again to compare the two. \
+         Run this command again"
+    )
+}
+
+fn check_versions_known(found: &Measured, key: &str, job: JobId) -> anyhow::Result<()> {
+    let Some(file) = found.files.iter().find(|file| !file.version.is_known()) else { return Ok(()) };
+    bail!(
+        "the key \"{key}\" already made job {job}, and the server of {} does not say whether that file has changed since. \
+         Follow that job with: assay job wait {job}. To read the file again, choose another key",
+        shown_name(&file.url)
+    )
+}
+
+pub(crate) fn is_conflict(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::Conflict)
 }
 
 fn is_refusal(outcome: &anyhow::Result<()>) -> bool {

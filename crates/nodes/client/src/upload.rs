@@ -42,7 +42,7 @@ use crate::{
     measured_input::MeasuredInput,
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
     params::RECHECK_EVERY,
-    repeats,
+    repeats::{self, PipeWatch},
 };
 
 /// A side input's pieces are 64 MiB each.
@@ -73,20 +73,30 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
-        ReadOptions { threads, checksums, .. }: ReadOptions,
+        ReadOptions { threads, checksums, allow_repeats }: ReadOptions,
         read: &ProgressBar,
     ) -> Self {
         let mut cutting = cutting.threads(threads);
         if files.iter().any(LocalFile::is_streamed) {
             cutting.slice_bytes_min = u64::MAX / 4;
         }
-        let files: Vec<_> = files.iter().map(|file| file.counted(read).with_checksum(checksums)).collect();
+        let mut files: Vec<_> = files
+            .iter()
+            .map(|file| file.counted(read).with_checksum(checksums && file.dataset().is_none()))
+            .collect();
+        let pipes =
+            if checksums || allow_repeats { PipeWatch::default() } else { PipeWatch::over(&mut files) };
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
-            program.cut(&files, &cutting, &|place, bytes| {
+            // A job on a dataset of samples has their table, and none of their files.
+            if files.is_empty() {
+                return Ok(Vec::new());
+            }
+            let read = program.cut(&files, &cutting, &|place, bytes| {
                 let part = CutPart { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
                 sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
-            })
+            })?;
+            pipes.check(&files).map(|()| read)
         });
         Self { parts, thread }
     }

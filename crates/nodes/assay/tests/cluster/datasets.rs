@@ -61,7 +61,7 @@ fn a_kept_input_gives_the_root_of_its_files_at_any_k_and_with_more_reads_althoug
     assert!(refusal(&cluster, &format!("dataset delete {january}")).contains(&february.to_string()));
     let list = cluster.dir().join("list");
     fs::write(&list, format!("dataset:{january}\n")).unwrap();
-    assert!(refusal(&cluster, &format!("job submit @{}", list.display())).contains("itself an argument"));
+    assert_eq!(run(&cluster, &format!("@{}", list.display())).root, first.root);
     let mut stranger = cluster.command(["dataset", "delete", &february.to_string()]);
     let refused = stranger.env("ASSAY_TOKEN", storage::token(&cluster, "bob")).succeed().unwrap_err();
     assert!(refused.to_string().contains("another submitter"), "{refused}");

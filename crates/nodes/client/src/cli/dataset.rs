@@ -1,8 +1,8 @@
 //! `assay dataset`, and the flags and names by which a submission keeps or reads one.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use assay_api::{Dataset, DatasetContents};
+use assay_api::Dataset;
 use bytesize::ByteSize;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -72,26 +72,15 @@ fn row(Dataset { id, bytes, owner, job, input, .. }: &Dataset) -> String {
     format!("{id}\t{}\t{owner}\t{job}\t{}", DecimalBytes(*bytes), show::input(input))
 }
 
-/// A dataset is part of a job's terms, which are settled before lists, sheets and sources are read.
-pub(super) fn refuse_among(names: &[PathBuf]) -> anyhow::Result<()> {
-    match names.iter().filter_map(|name| name.to_str()).find(|name| name.starts_with(SCHEME)) {
-        Some(name) => {
-            anyhow::bail!("{name} can be read only if it is itself an argument of `assay job submit`")
-        }
-        None => Ok(()),
-    }
+/// The ID of `dataset:ID`.
+pub(super) fn id_in(name: &Path) -> Option<&str> {
+    name.to_str()?.strip_prefix(SCHEME)
 }
 
-/// Takes the names of datasets out of `names`, and looks them up.
-pub(super) async fn take_from(
-    names: &mut Vec<PathBuf>,
-    grid: &GridArgs,
-) -> anyhow::Result<Vec<DatasetContents>> {
-    let id_in = |name: &PathBuf| Some(name.to_str()?.strip_prefix(SCHEME)?.to_owned());
-    let mut datasets = Vec::new();
-    for id in names.iter().filter_map(id_in) {
-        datasets.push(grid.connect()?.dataset(&id).await?);
+/// A dataset is part of a job's terms, which are settled before its sources are read. And no sample is made of one.
+pub(super) fn refuse_among(names: &[PathBuf]) -> anyhow::Result<()> {
+    match names.iter().find_map(|name| id_in(name)) {
+        Some(id) => anyhow::bail!("{SCHEME}{id} can be read only as one of the FILES of `assay job submit`"),
+        None => Ok(()),
     }
-    names.retain(|name| id_in(name).is_none());
-    Ok(datasets)
 }

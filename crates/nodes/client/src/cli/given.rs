@@ -1,52 +1,146 @@
-//! Asking the grid what those of a command's names stand for that are not of this machine.
+//! From a command's names to its input: one ordered list, in which each name is replaced once by the files that it stands for.
+
+mod kept_sheet;
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     path::{Path, PathBuf},
 };
 
-use assay_sandbox::UserPipeline;
+use anyhow::{Context, ensure};
+use assay_api::DatasetContents;
+use assay_sandbox::{SampleSheet, StoredSide, UserPipeline};
 
-use super::{connect::GridArgs, dataset, pipeline::GivenInput};
-use crate::{InputSource, input::earlier::Results};
+use super::{connect::GridArgs, dataset};
+use crate::{
+    InputSource, LocalFile,
+    input::{earlier::Results, expand_lists, is_result, is_url},
+};
+
+/// The files that each name stands for. As paths, `s3://b/x` and `s3://b/x/` would be one name.
+type Expansions = BTreeMap<OsString, Vec<PathBuf>>;
+
+/// A job's files as the command line has them: by name, or in a sample sheet.
+#[derive(Default)]
+pub(super) struct GivenInput {
+    /// In the order in which they are read. No list is left among them.
+    pub names: Vec<PathBuf>,
+    pub sheet: Option<SampleSheet>,
+    sheet_path: PathBuf,
+    /// The side inputs that lie in results, by their names in the pipeline file.
+    pub sides: BTreeMap<PathBuf, StoredSide>,
+    /// The datasets whose parts the job reads where they lie.
+    pub included: Vec<DatasetContents>,
+}
 
 impl GivenInput {
-    /// As [`InputSource::inspect`], but results may be named: as input, in the sheet, or as side inputs of `pipeline`.
+    pub fn of_files(files: &[PathBuf]) -> anyhow::Result<Self> {
+        Ok(Self { names: expand_lists(files)?, ..Self::default() })
+    }
+
+    /// The sheet's files are the input, unless a dataset is.
+    pub fn with_sheet(self, path: &Path) -> anyhow::Result<Self> {
+        let mut sheet = SampleSheet::read(path)?;
+        let spell_out = |cell: PathBuf| Ok((cell.clone().into(), expand_lists(&[cell])?));
+        let lists = sheet.files().into_iter().map(spell_out).collect::<anyhow::Result<_>>()?;
+        let files = expand_sheet(&mut sheet, &lists)?;
+        dataset::refuse_among(&files)?;
+        let names = if self.names.is_empty() { files } else { self.names };
+        Ok(Self { names, sheet: Some(sheet), sheet_path: path.into(), ..self })
+    }
+
+    /// What the receipt calls each file that the job reads.
+    pub fn all_names(&self, uploaded: &InputSource) -> Vec<String> {
+        let kept = self.included.iter().flat_map(|it| &it.files).map(|file| file.name.clone());
+        kept.chain(uploaded.names()).collect()
+    }
+
+    /// What is to be uploaded. The grid is asked about datasets, results and a sheet's patterns, and the side inputs of `pipeline`.
     pub async fn inspect(&mut self, grid: &GridArgs, pipeline: Option<&Path>) -> anyhow::Result<InputSource> {
-        let names = InputSource::spelled_out(&self.names)?;
-        dataset::refuse_among(&names)?;
-        let has_results = InputSource::names_a_result(&names);
+        let recut = self.look_up_datasets(grid, pipeline.is_some()).await?;
         let sides = pipeline.map(UserPipeline::results_named_in).unwrap_or_default();
-        // A sample must know how many files it has.
-        let is_folder = |name: &Path| self.sheet.is_some() && name.to_str().is_some_and(is_bucket_pattern);
-        if !has_results && sides.is_empty() && !names.iter().any(|name| is_folder(name)) {
-            return InputSource::inspect(&names);
+        let mut results = None;
+        if !sides.is_empty() || self.names.iter().any(|name| is_result(name) || self.is_pattern_cell(name)) {
+            let results = results.insert(Results::new(grid.connect()?, grid.pin.grid_key()?));
+            self.expand_folders(results).await?;
+            for (name, inflate) in sides {
+                let side = results.client.describe_side(&name, inflate).await?;
+                self.sides.insert(name.into(), side);
+            }
         }
-        let mut results = Results::new(grid.connect()?, grid.pin.grid_key()?);
-        let mut expanded = BTreeMap::new();
-        for name in &names {
-            let files = if is_folder(name) {
+        InputSource::of_names(&self.names, |name| {
+            recut.get(name).cloned().or_else(|| results.as_ref()?.streamed(name))
+        })
+    }
+
+    /// Takes the datasets that can be read where they lie out of the names, and returns the others. Counts of k-mers depend on
+    /// neither order nor cuts. A pipeline's result may, so its dataset must be all of its input, and have been cut in one go.
+    async fn look_up_datasets(
+        &mut self,
+        grid: &GridArgs,
+        is_pipeline: bool,
+    ) -> anyhow::Result<BTreeMap<PathBuf, LocalFile>> {
+        let (mut datasets, mut recut) = (Vec::new(), BTreeMap::new());
+        for (name, id) in self.names.iter().filter_map(|name| Some((name, dataset::id_in(name)?))) {
+            datasets.push((name.clone(), grid.connect()?.dataset(id).await?));
+        }
+        let Some((name, first)) = datasets.first() else { return Ok(recut) };
+        let client = grid.connect()?;
+        if let Some(sheet) = &mut self.sheet {
+            let is_one = datasets.len() == 1 && first.dataset.includes.is_empty();
+            ensure!(
+                is_one,
+                "a sheet can name only the samples of one dataset, which was kept with that sheet"
+            );
+            let fitted = kept_sheet::fit(sheet, &self.sheet_path, first, &client).await;
+            fitted
+                .with_context(|| format!("{} does not fit {}", self.sheet_path.display(), name.display()))?;
+        }
+        if !is_pipeline || self.names.len() == 1 && first.dataset.includes.is_empty() {
+            self.names.retain(|name| dataset::id_in(name).is_none());
+            self.included = datasets.into_iter().map(|(_, contents)| contents).collect();
+            return Ok(recut);
+        }
+        ensure!(
+            !self.names.iter().any(|name| is_url(name)),
+            "a pipeline cannot read a dataset beside URLs, since this machine must cut them together. Give each URL as a pipe, as in \
+             <(curl -fsSL URL)"
+        );
+        for (name, contents) in datasets {
+            recut.insert(name, LocalFile::of_dataset(&client, contents).await?);
+        }
+        Ok(recut)
+    }
+
+    /// A sample must know how many files it has. Any other pattern is left to the notaries.
+    fn is_pattern_cell(&self, name: &Path) -> bool {
+        self.sheet.is_some() && name.to_str().is_some_and(is_bucket_pattern)
+    }
+
+    async fn expand_folders(&mut self, results: &mut Results) -> anyhow::Result<()> {
+        let mut expansions = Expansions::new();
+        for name in &self.names {
+            let files = if self.is_pattern_cell(name) {
                 let objects = results.client.measure(&[name.display().to_string()]).await?.files;
                 objects.into_iter().map(|object| PathBuf::from(object.url)).collect()
             } else {
                 results.expand(name).await?
             };
-            expanded.insert(name.as_path(), files);
+            expansions.insert(name.into(), files);
         }
         self.names = match &mut self.sheet {
-            Some(sheet) if !names.is_empty() => {
-                let files_of = |cell: &Path| expanded.get(cell).cloned().unwrap_or_else(|| vec![cell.into()]);
-                sheet.expand(files_of).map_err(anyhow::Error::msg)?;
-                sheet.files()
-            }
-            _ => names.iter().flat_map(|name| expanded[name.as_path()].clone()).collect(),
+            Some(sheet) if self.included.is_empty() => expand_sheet(sheet, &expansions)?,
+            _ => self.names.iter().flat_map(|name| expansions[name.as_os_str()].clone()).collect(),
         };
-        for (name, inflate) in sides {
-            let side = results.client.describe_side(&name, inflate).await?;
-            self.sides.insert(name.into(), side);
-        }
-        results.inspect(&self.names)
+        Ok(())
     }
+}
+
+/// Returns the sheet's files.
+fn expand_sheet(sheet: &mut SampleSheet, expansions: &Expansions) -> anyhow::Result<Vec<PathBuf>> {
+    sheet.expand(|cell| expansions[cell.as_os_str()].clone()).map_err(anyhow::Error::msg)?;
+    Ok(sheet.files())
 }
 
 fn is_bucket_pattern(name: &str) -> bool {

@@ -1,7 +1,6 @@
 //! `assay pipeline`, and `--pipeline` for `assay job submit` and `assay reference`.
 
 use std::{
-    collections::BTreeMap,
     num::NonZero,
     path::{Path, PathBuf},
     thread,
@@ -9,12 +8,14 @@ use std::{
 
 use anyhow::bail;
 use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk, Stage};
-use assay_sandbox::{SampleSheet, Samples, Sandbox, SealFlaw, StageReport, StoredSide, UserPipeline};
+use assay_sandbox::{Samples, Sandbox, SealFlaw, StageReport, UserPipeline};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::{UsageError, output::Printer, submit_args::RepeatArgs, templates::NewArgs};
+use super::{
+    UsageError, dataset, given::GivenInput, output::Printer, submit_args::RepeatArgs, templates::NewArgs,
+};
 use crate::InputSource;
 
 #[derive(clap::Subcommand)]
@@ -169,33 +170,6 @@ impl PipelineFile {
     }
 }
 
-/// A job's files as the command line has them: by name, or in a sample sheet.
-#[derive(Default)]
-pub(super) struct GivenInput {
-    pub names: Vec<PathBuf>,
-    pub sheet: Option<SampleSheet>,
-    /// The side inputs that lie in results, by their names in the pipeline file.
-    pub sides: BTreeMap<PathBuf, StoredSide>,
-    /// The names of the files that its datasets were made of.
-    pub kept_names: Vec<String>,
-}
-
-impl GivenInput {
-    /// What the receipt calls each file that the job reads.
-    pub fn all_names(&self, uploaded: &InputSource) -> Vec<String> {
-        [self.kept_names.clone(), uploaded.names()].concat()
-    }
-
-    /// With a dataset, a sheet only names the samples, and its files are not read.
-    pub fn with_datasets(mut self, datasets: &[assay_api::DatasetContents]) -> Self {
-        self.kept_names = datasets.iter().flat_map(|it| &it.files).map(|file| file.name.clone()).collect();
-        if self.sheet.is_some() && !datasets.is_empty() {
-            self.names.clear();
-        }
-        self
-    }
-}
-
 #[derive(clap::Args)]
 pub(super) struct SheetArgs {
     /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
@@ -206,16 +180,16 @@ pub(super) struct SheetArgs {
 impl SheetArgs {
     pub const NO_FILES: &str = "--samples names the files, so it cannot be used with other FILES";
 
+    /// With a dataset, a sheet only names the samples, and its files are not read.
     pub fn or_files(&self, files: &[PathBuf]) -> anyhow::Result<GivenInput> {
-        if self.samples.is_some() && !files.is_empty() {
-            bail!(UsageError(Self::NO_FILES.into()));
+        let given = GivenInput::of_files(files)?;
+        match &self.samples {
+            None => Ok(given),
+            Some(sheet) if given.names.iter().all(|name| dataset::id_in(name).is_some()) => {
+                given.with_sheet(sheet)
+            }
+            Some(_) => bail!(UsageError(Self::NO_FILES.into())),
         }
-        let sheet = self.samples.as_deref().map(SampleSheet::read).transpose()?;
-        Ok(GivenInput {
-            names: sheet.as_ref().map_or_else(|| files.into(), SampleSheet::files),
-            sheet,
-            ..GivenInput::default()
-        })
     }
 }
 

@@ -24,6 +24,7 @@ use crate::{
     InputSource, Rejection, Selection,
     input::set_length,
     origin::{Ancestry, Origin},
+    repeats::PipeWatch,
     staging::Staging,
     verify::KmerResultChecker,
     verify_selection,
@@ -152,7 +153,9 @@ impl Reference {
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));
-        let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
+        let mut files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
+        let pipes =
+            if self.repeats.allow_repeats { PipeWatch::default() } else { PipeWatch::over(&mut files) };
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
@@ -169,6 +172,7 @@ impl Reference {
         };
         bar.finish_and_clear();
         let root = root?;
+        pipes.check(&files)?;
         // The result's own files do not record this, and a merge must know it.
         if params.min_quality > 0 {
             let ancestry = Ancestry::counted(params.min_quality.into());

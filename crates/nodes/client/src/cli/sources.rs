@@ -11,9 +11,9 @@ use tokio::time::timeout;
 
 use super::{
     connect::GridArgs,
-    dataset::RoomArgs,
+    dataset::{self, RoomArgs},
+    given::GivenInput,
     output::{Printer, bytes_bar, interruptible},
-    pipeline::GivenInput,
     submit_args::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
 use crate::{JobRequest, params::SOURCE_SILENCE_MAX};
@@ -75,7 +75,9 @@ impl Command {
                 output.print(&json!({ "id": id }), id.to_string())
             }
             Self::Add { id, source, files, read_args } => {
-                let input = GivenInput { names: files, ..GivenInput::default() }.inspect(grid, None).await?;
+                let mut given = GivenInput::of_files(&files)?;
+                dataset::refuse_among(&given.names)?;
+                let input = given.inspect(grid, None).await?;
                 let client = grid.connect()?;
                 let bar = bytes_bar("uploading");
                 let adding = client.add_source((id, source), (&input, read_args.options()), catalog, &bar);

@@ -14,7 +14,7 @@ use clap::{builder::Resettable, value_parser};
 use super::{
     UsageError,
     connect::GridArgs,
-    dataset::{self, RoomArgs},
+    dataset::RoomArgs,
     output::{Printer, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, SheetArgs},
     risk::{Inherited, RiskArgs},
@@ -126,9 +126,7 @@ impl Submit {
         Identity { key, name, resume }: Identity,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
-        let mut files = files.to_vec();
-        let datasets = dataset::take_from(&mut files, grid).await?;
-        let mut given = sheet.or_files(&files)?.with_datasets(&datasets);
+        let mut given = sheet.or_files(files)?;
         let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
@@ -149,7 +147,7 @@ impl Submit {
             JobRequest {
                 plan,
                 input,
-                datasets,
+                datasets: given.included,
                 room: self.room.options(),
                 key,
                 options: self.read_args.options(),

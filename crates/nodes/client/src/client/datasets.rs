@@ -1,6 +1,6 @@
 //! The requests about kept inputs, and about room in the store.
 
-use assay_api::{Cause, Dataset, DatasetContents, Room};
+use assay_api::{Admission, Cause, Dataset, DatasetContents, Room};
 use assay_dataflow::DatasetName;
 
 use crate::{Client, Error};
@@ -18,6 +18,11 @@ impl Client {
             return Err(Cause::NotFound.because(why).into());
         }
         self.get(&format!("/v1/datasets/{prefix}")).await
+    }
+
+    /// The notaries' addresses, and a fresh capability to read this dataset's own parts from them.
+    pub(crate) async fn dataset_capability(&self, id: DatasetName) -> Result<Admission, Error> {
+        self.get(&format!("/v1/datasets/{id}/pass")).await
     }
 
     /// Frees a kept input.

@@ -1,7 +1,7 @@
 //! `assay job submit --samples` for the k-mer job: one job for each sample of a sheet.
 //!
 //! Each job's idempotency key follows from its sample. So running the command again, also with a longer sheet, finds the
-//! jobs that were made, and makes only the others.
+//! jobs that were made, and makes only the others. The key has neither the order of a sample's rows nor the folders of its files.
 
 use std::{
     io::{self, Write},
@@ -18,15 +18,21 @@ use serde::Serialize;
 
 use super::{Identity, Submit};
 use crate::{
-    InputSource, JobPlanner,
+    Client, Error, InputSource, JobPlanner,
     cli::{
         connect::GridArgs,
+        dataset,
+        given::GivenInput,
         output::{Printer, unless_reader_left},
         pipeline::SheetArgs,
         show,
         submit_args::parse_name,
         wait::{ensure_finalized, wait},
     },
+    input::{is_result, is_url},
+    measured_input::MeasuredInput,
+    repeats,
+    submit::is_conflict,
 };
 
 const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
@@ -47,12 +53,13 @@ impl Submit {
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
         let sheet = SampleSheet::read(path)?;
-        self.check_files(&sheet).with_context(|| path.display().to_string())?;
-        let identities = sheet.samples().map(|(sample, files)| self.identity(sample, files));
-        let identities = identities.collect::<anyhow::Result<Vec<_>>>()?;
+        self.kmer_planner()?;
+        let names =
+            sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
+        let inputs = self.check_files(&sheet, grid).await.with_context(|| path.display().to_string())?;
         let mut jobs = Vec::new();
-        for ((sample, files), identity) in sheet.samples().zip(identities) {
-            let upload = self.upload(grid, catalog, &SheetArgs { samples: None }, files, identity).await;
+        for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
+            let upload = self.count_sample(grid, catalog, &name, files, input.has_pipes()).await;
             let (client, id, is_earlier) = upload.with_context(|| format!("sample {sample}"))?;
             let failure = if is_earlier { client.status(id).await?.failure } else { None };
             match failure {
@@ -75,38 +82,97 @@ impl Submit {
         if self.wait { wait_for_all(grid, &jobs, output).await } else { Ok(()) }
     }
 
-    /// Refuses, before anything is uploaded, what would stop a later sample or spoil a comparison.
-    fn check_files(&self, sheet: &SampleSheet) -> anyhow::Result<()> {
-        let names = sheet.files();
-        ensure!(!names.is_empty(), "it needs a column \"file\"");
+    /// Refuses, before anything is uploaded, what would stop a later sample or spoil a comparison. Returns each sample's input.
+    async fn check_files(&self, sheet: &SampleSheet, grid: &GridArgs) -> anyhow::Result<Vec<InputSource>> {
+        ensure!(!sheet.files().is_empty(), "it needs a column \"file\"");
         if let Some((column, file)) = sheet.unread_files().next() {
             bail!(
                 "its column \"{column}\" names {}, which would not be counted. Call it \"mate\", give its files rows of their own, or remove it",
                 file.display()
             );
         }
-        let mut local = Vec::new();
-        for name in names.chunks(1).filter(|name| !InputSource::names_a_result(name)) {
-            if let InputSource::Files(files) = InputSource::inspect(name)? {
-                local.extend(files);
+        let (mut inputs, mut local, mut urls) = (Vec::new(), Vec::new(), Vec::new());
+        for (_, files) in sheet.samples() {
+            let mut given = GivenInput::of_files(files)?;
+            dataset::refuse_among(&given.names)?;
+            let input = given.inspect(grid, None).await?;
+            for name in given.names {
+                if is_url(&name) || is_result(&name) {
+                    urls.push(name.display().to_string())
+                } else {
+                    local.push(name)
+                }
+            }
+            inputs.push(input);
+        }
+        self.read_args.repeats.check(InputSource::inspect(&local)?.local_files())?;
+        if !urls.is_empty() {
+            let measured = MeasuredInput::Urls(&urls, grid.connect()?.measure(&urls).await?);
+            if !self.read_args.repeats.allow_repeats {
+                repeats::check_names(&measured)?;
             }
         }
-        self.read_args.repeats.check(&local)
+        Ok(inputs)
     }
 
-    fn identity(&self, sample: &str, files: &[PathBuf]) -> anyhow::Result<Identity> {
+    fn job_name(&self, sample: &str) -> anyhow::Result<String> {
         let name = self.name.as_ref().map_or(sample.into(), |prefix| format!("{prefix}-{sample}"));
-        let name = parse_name(&name).map_err(|why| anyhow!("\"{name}\" cannot be a job's name: {why}"))?;
-        // The same from any working folder, and with any fresh signature on a URL.
-        let describe = |file: &PathBuf| {
-            let path = file.canonicalize().unwrap_or_else(|_| file.clone());
-            (without_signature(&path.to_string_lossy()), path.metadata().ok().map(|found| found.len()))
+        parse_name(&name).map_err(|why| anyhow!("\"{name}\" cannot be a job's name: {why}"))
+    }
+
+    /// A sample has a second key, with its files' whole paths in their order. Release 0.5.0 used only that one. It also serves a
+    /// sample whose first key is taken by other reads of the same names and sizes.
+    async fn count_sample(
+        &self,
+        grid: &GridArgs,
+        catalog: &dyn Catalog,
+        name: &str,
+        rows: &[PathBuf],
+        has_pipes: bool,
+    ) -> anyhow::Result<(Client, JobId, bool)> {
+        let (client, planner) = (grid.connect()?, self.kmer_planner()?);
+        let upload = async |files: &[PathBuf], key: Hash| {
+            let identity = Identity { key: key.to_string(), name: Some(name.into()), resume: RESUME.into() };
+            Box::pin(self.upload(grid, catalog, &SheetArgs { samples: None }, files, identity)).await
         };
-        let files: Vec<_> = files.iter().map(describe).collect();
-        let planner = self.kmer_planner()?;
-        let key =
-            Hash::of_value("assay sample", &(&self.key, &name, files, planner.params, planner.choices()));
-        Ok(Identity { key: key.to_string(), name: Some(name), resume: RESUME.into() })
+        let by_paths = |files: &[PathBuf]| {
+            let files: Vec<_> = files.iter().map(|file| describe(file)).collect();
+            Hash::of_value("assay sample", &(&self.key, name, files, planner.params, planner.choices()))
+        };
+        let mut sorted = rows.to_vec();
+        sorted.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
+        for files in [rows, &sorted] {
+            match client.key_use(&by_paths(files).to_string()).await {
+                Ok(None) => {}
+                Ok(Some(_)) | Err(Error::Refused(_)) => return upload(files, by_paths(files)).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let files: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
+        let key = Hash::of_value("assay sample in any folder", &(&self.key, name, files, planner.params));
+        let is_used = client.key_use(&key.to_string()).await?.is_some();
+        match upload(&sorted, key).await {
+            Err(refusal) if is_used && is_conflict(&refusal) && !has_pipes => {
+                eprintln!(
+                    "warning: a job called {name} has other reads or options, so this is a second of that name."
+                );
+                upload(&sorted, by_paths(&sorted)).await
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+/// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.
+fn describe(file: &Path) -> (String, Option<u64>) {
+    let path = file.canonicalize().unwrap_or_else(|_| file.into());
+    (without_signature(&path.to_string_lossy()), path.metadata().ok().map(|found| found.len()))
+}
+
+fn describe_without_folder(file: &Path) -> (String, Option<u64>) {
+    match (file.file_name(), file.metadata()) {
+        (Some(name), Ok(found)) if found.is_file() => (name.to_string_lossy().into(), Some(found.len())),
+        _ => describe(file),
     }
 }
 

@@ -1,0 +1,100 @@
+//! Whether a request is the one for which its idempotency key has made a job.
+//!
+//! The grid compares fingerprints, which also cover how a request was carried out: the order of files that are only counted, who
+//! fetched them, and how a release cut them. Where those differ, it is still the same request if it has the job's parameters, and
+//! each of its files is known to be one of the job's. What cannot be told is taken to differ.
+
+use std::collections::BTreeSet;
+
+use assay_api::KeyUse;
+use assay_dataflow::{JobId, Pipeline, ProgramRef};
+use assay_program::{InputSummary, Sha256};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+
+use crate::{Client, Error, InputSource, JobRequest, plan::UNKNOWN_SIZE};
+
+/// What stands for a file's contents.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ContentId {
+    /// The name of a result's file, which never changes.
+    InResult(String),
+    Checksum(Sha256),
+}
+
+impl ContentId {
+    fn in_result(name: &str) -> Option<Self> {
+        JobId::of_result_file(name).map(|_| Self::InResult(name.into()))
+    }
+
+    fn of(file: &InputSummary) -> Option<Self> {
+        Self::in_result(&file.name).or(file.sha256.map(Self::Checksum))
+    }
+}
+
+impl Client {
+    /// What the caller's key has made. A coordinator of release 0.5.0 refuses the question.
+    pub(crate) async fn key_use(&self, key: &str) -> Result<Option<KeyUse>, Error> {
+        self.get(&format!("/v1/uploads?key={}", utf8_percent_encode(key, NON_ALPHANUMERIC))).await
+    }
+
+    /// The job that the request's key has made, if it is sure to have the result that the request asks for.
+    pub(crate) async fn job_of_same_request(&self, request: &JobRequest) -> anyhow::Result<Option<JobId>> {
+        let earlier = match self.key_use(&request.key).await {
+            Ok(Some(earlier)) => earlier,
+            Ok(None) | Err(Error::Refused(_)) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let draft = request.plan.draft(UNKNOWN_SIZE, self.fleet().await?);
+        let is_alike =
+            computes_the_same(&draft, &earlier.draft) && (earlier.has_dataset || !request.room.keep_input);
+        let Some(files) = earlier.files.filter(|_| is_alike && !request.input.has_pipes()) else {
+            return Ok(None);
+        };
+        let Some(mut theirs): Option<Vec<_>> = files.iter().map(ContentId::of).collect() else {
+            return Ok(None);
+        };
+        let sizes = BTreeSet::from_iter(files.iter().map(|file| Some(file.bytes)));
+        // Checksums take as long as reading the files.
+        if request.input.local_files().iter().any(|file| !file.is_streamed() && !sizes.contains(&file.bytes))
+        {
+            return Ok(None);
+        }
+        let input = request.input.clone();
+        let uploaded = tokio::task::spawn_blocking(move || content_ids(&input)).await??;
+        let kept = request.datasets.iter().flat_map(|it| &it.files).map(ContentId::of);
+        let Some(mut ours): Option<Vec<_>> = kept.chain(uploaded).collect() else { return Ok(None) };
+        if counts_kmers(&draft) {
+            ours.sort();
+            theirs.sort();
+        }
+        Ok((ours == theirs).then_some(earlier.id))
+    }
+}
+
+/// Such a job's result depends neither on its numbers of tasks nor on the order of its files.
+fn counts_kmers(draft: &Pipeline) -> bool {
+    draft.program.name == assay_tidewater::NAME
+}
+
+fn computes_the_same(ours: &Pipeline, theirs: &Pipeline) -> bool {
+    let is_proven_alike =
+        ours.stages == theirs.stages && ours.risk.hostile_share == theirs.risk.hostile_share;
+    theirs.program == ProgramRef { version: theirs.program.version, ..ours.program.clone() }
+        && (counts_kmers(ours) || is_proven_alike)
+}
+
+/// One for each file. What a URL holds is not known here.
+fn content_ids(input: &InputSource) -> anyhow::Result<Vec<Option<ContentId>>> {
+    if let InputSource::Bucket(urls) = input {
+        return Ok(urls.iter().map(|url| ContentId::in_result(url)).collect());
+    }
+    let mut ids = Vec::new();
+    for file in input.local_files() {
+        match file.dataset() {
+            Some(dataset) => ids.extend(dataset.files.iter().map(ContentId::of)),
+            None if file.is_streamed() => ids.push(ContentId::in_result(&file.input_file().name)),
+            None => ids.push(Some(ContentId::Checksum(file.input_file().sha256()?))),
+        }
+    }
+    Ok(ids)
+}
