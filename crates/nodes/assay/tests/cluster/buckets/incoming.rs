@@ -233,7 +233,8 @@ fn nothing_is_called_lost_that_an_absent_notary_or_one_with_no_room_may_have() {
 fn a_backup_that_began_before_a_store_was_taken_in_is_never_complete() {
     let (mut cluster, job) = half_moved_grid(&serve().1);
     run(&cluster, "cluster begin-backup").unwrap();
-    save_host(&cluster, 0).unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("cannot save the bucket"));
+    crate::backups::on_host(&cluster, 0, "backup-host --bucket-is-copied host-0.tar").unwrap();
     assert!(save_host(&cluster, 1).unwrap_err().contains("has not taken in"));
     cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
     save_host(&cluster, 1).unwrap_err();
