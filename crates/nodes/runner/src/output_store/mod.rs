@@ -7,6 +7,7 @@
 mod budget;
 mod input_cache;
 mod output;
+mod own_files;
 mod prefetched;
 pub(crate) mod record;
 mod saved_inputs;
@@ -100,18 +101,12 @@ impl OutputStore {
             index_memory: ByteBudget::new(limits.cache_bytes()),
             sink_bytes: limits.sink_bytes().into(),
         };
-        for (reader, index, pieces) in saved_inputs::recover(&output_store.scratch, &output_store.disk) {
+        let left = own_files::in_scratch(&output_store.scratch)?;
+        for (reader, index, pieces) in saved_inputs::recover(left, &output_store.disk) {
             let input_cache = Arc::new(InputCache::saved_in(index, pieces));
             output_store.input_caches.lock().unwrap().push_back((reader, input_cache));
         }
-        fs::create_dir_all(&output_store.scratch)?;
-        fs::create_dir_all(&output_store.dir)?;
-        let paths = fs::read_dir(&output_store.dir)?.map(|entry| entry.map(|entry| entry.path()));
-        let numbered = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse::<u64>().ok()?, path));
-        let mut files: Vec<_> =
-            paths.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(numbered).collect();
-        files.sort();
-        for (number, path) in files {
+        for (number, path) in own_files::on_shelf(&output_store.dir)? {
             output_store.files.store(number.saturating_add(1), Relaxed);
             output_store.adopt(path);
         }

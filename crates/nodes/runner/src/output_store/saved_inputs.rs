@@ -19,9 +19,8 @@ use tempfile::TempPath;
 use super::{
     ReadingTask,
     budget::{Allocation, ByteBudget},
+    own_files::INDEX_SUFFIX,
 };
-
-const INDEX_SUFFIX: &str = ".index";
 
 /// An index is its task, and then these. A release that cannot read them fetches the pieces again.
 #[derive(Serialize, Deserialize)]
@@ -65,11 +64,8 @@ impl InputIndex {
     }
 }
 
-/// Takes over the indexes that an earlier process left in `scratch`, with their pieces, and deletes all else there.
-pub fn recover(scratch: &Path, disk: &ByteBudget) -> Vec<(ReadingTask, InputIndex, Vec<ListedPiece>)> {
-    let paths = fs::read_dir(scratch).into_iter().flatten().flatten().map(|entry| entry.path());
-    let (folders, paths): (Vec<PathBuf>, _) = paths.partition(|path| path.is_dir());
-    folders.into_iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+/// Takes over the indexes among the files that an earlier process left, with their pieces, and deletes the rest of them.
+pub fn recover(paths: Vec<PathBuf>, disk: &ByteBudget) -> Vec<(ReadingTask, InputIndex, Vec<ListedPiece>)> {
     let (indexes, others): (Vec<_>, Vec<_>) =
         (paths.into_iter().filter_map(|path| TempPath::try_from_path(path).ok()))
             .partition(|path| path.to_string_lossy().ends_with(INDEX_SUFFIX));
@@ -119,7 +115,7 @@ mod tests {
             assert!(cache.expect(piece.name()).feed(&store, &mut &piece.to_bytes().unwrap()[..]).unwrap());
         }
         cache.save_from_memory(&store).unwrap();
-        fs::write(store.scratch().join("a kernel's"), "scratch").unwrap();
+        tempfile::NamedTempFile::new_in(store.scratch()).unwrap().keep().unwrap();
         std::mem::forget((store, cache));
     }
 
