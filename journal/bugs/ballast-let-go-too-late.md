@@ -1,6 +1,6 @@
 # A coordinator exited on a full disk before it let go of its ballast
 
-- **Found by** `lab torture --scenarios --seed 9601`, in [the fifth release's checks](../runs/fifth-release.md#later-checks).
+- **Found by** `lab torture --scenarios --seed 9601`, in [the fifth release's checks](../runs/fifth-release.md#later-checks). An independent record of clients' requests showed it again on 0.5.0, as `full-disk-stops-coordinator`, with one quick copy of a file.
 - **How it showed:** Another program filled the disk, and the coordinator exited with "No space left on device". Its log lacked the warning that it had let go of [its ballast](full-disk-stops-ledger.md).
 - **Cause:** The ballast was let go by a task that looked at the disk every 500 ms, and any failed write of the log or of a snapshot stopped Raft. A write that needed a new block between two looks lost the race.
   That was rare, since redb mostly writes over pages that it has. The earlier test left 2 MB free, and waited for the ballast before it wrote.

@@ -1,11 +1,11 @@
 //! Figures that rise and fall, for people to watch. They are the leader's view, and promise nothing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{AttemptKind, Build, PieceRange, Reach};
+use assay_protocol::{AttemptKind, Build, FailureKind, PieceRange, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -173,8 +173,24 @@ impl FleetActivity {
             job.stages[usize::from(attempt.task.stage)].running_ranges |=
                 1 << task_range(attempt.task.index, tasks);
         }
+        for (job, until) in state.quarantine.iter() {
+            let (able_workers, able_notaries) = (activity.workers, activity.notaries);
+            let outage = Some(in_quarantine(state, until));
+            activity
+                .jobs
+                .insert(job, JobActivity { able_workers, able_notaries, outage, ..JobActivity::default() });
+        }
         activity
     }
+}
+
+fn in_quarantine(state: &State, until: Duration) -> Outage {
+    let error = FailureKind::Program.because(format!(
+        "The job is set aside, because a bug in assay makes the scheduler fail at it. It is tried again within {} minutes, and \
+         nothing of it is lost. Ask the operator to report the panic in the leader's log.",
+        until.saturating_sub(state.now).as_secs() / 60 + 1
+    ));
+    Outage { error, is_from_notary: false, since: state.date(), latest: state.date() }
 }
 
 /// Measures each job that is due for it. A new leader waits until its runners are back, or their return would look like progress.

@@ -135,3 +135,10 @@ pub struct Outage {
     /// When it heard of the latest.
     pub latest: UnixTime,
 }
+
+impl Outage {
+    /// Whether the job waits because the scheduler has panicked at it. A runner's failure of that kind is never waited out.
+    pub fn is_schedulers_bug(&self) -> bool {
+        self.error.kind == assay_protocol::FailureKind::Program
+    }
+}

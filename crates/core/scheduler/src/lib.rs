@@ -49,6 +49,7 @@ pub use activity::{
     may_wait_for_task_room, task_range, waits_for_turn,
 };
 use assay_ledger::Ledger;
+use assay_protocol::AttemptId;
 pub use backstop::{GridSize, allowance};
 pub use forecast::{Busy, Forecast, Resource};
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
@@ -67,16 +68,43 @@ pub struct Scheduler {
 impl Scheduler {
     /// A scheduler that knows the ledger's running jobs, and no runner yet.
     pub fn new(start: TermStart, ledger: &Ledger) -> Self {
-        let mut state = State::new(&start, ledger);
+        let mut scheduler = Self::without_jobs(start, ledger);
+        scheduler.take_on_jobs(ledger);
+        scheduler
+    }
+
+    /// The first half of [`new`](Self::new), for an owner that wants a [`successor`](Self::successor) if the second panics.
+    pub fn without_jobs(start: TermStart, ledger: &Ledger) -> Self {
+        Self { state: State::new(&start, ledger), rng: StdRng::from_seed(start.seed) }
+    }
+
+    /// The second half of [`new`](Self::new).
+    pub fn take_on_jobs(&mut self, ledger: &Ledger) {
+        let state = &mut self.state;
         let mut jobs: Vec<_> = ledger.running_jobs().collect();
+        jobs.retain(|job| !state.quarantine.contains(job.id));
         jobs.sort_by_key(|job| job.number);
         jobs.iter().for_each(|job| _ = state.submitters.insert(job));
         // Those that have begun keep the room for their tasks.
         jobs.sort_by_key(|job| job.progress.committed == 0);
         jobs.into_iter().for_each(|job| state.open_job(job));
-        step::passes::resume(&mut state, ledger);
-        backstop::resume(&mut state, ledger);
-        Self { state, rng: StdRng::from_seed(start.seed) }
+        step::passes::resume(state, ledger);
+        backstop::resume(state, ledger);
+    }
+
+    /// Replaces a scheduler that has panicked, within its term. The new one is [`without_jobs`](Self::without_jobs), and takes over as
+    /// a new leader would. It is `None` if the panic concerned no job, so that leaving one alone would not help.
+    pub fn successor(&self, start: TermStart, ledger: &Ledger) -> Option<Self> {
+        let mut next = Self::without_jobs(start, ledger);
+        next.state.quarantine = self.state.quarantine.after_panic(self.state.now)?;
+        next.state.takeover.own_earlier = next.state.last_attempt..AttemptId(self.state.last_attempt.0 + 1);
+        next.state.last_attempt = self.state.last_attempt;
+        Some(next)
+    }
+
+    /// Plants a bug, for tests of what follows a panic. It strikes at each job whose first stage has so many tasks.
+    pub fn panic_at_jobs_with(&mut self, mappers: Option<u32>) {
+        self.state.fatal_mappers = mappers;
     }
 
     /// Fails a job sooner, so that a short test shows whether the failures of an outage are counted.
@@ -97,6 +125,7 @@ impl Scheduler {
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
     pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;
+        self.state.quarantine.look_at(None);
         step::early::follow_inputs(&mut self.state, ledger);
         events::handle(&mut self.state, &mut self.rng, ledger, event);
     }
@@ -104,6 +133,7 @@ impl Scheduler {
     /// Decides what to do about all that has happened. Call it after each batch of events, and on a short tick.
     pub fn step(&mut self, ledger: &Ledger, now: Duration) -> Vec<Effect> {
         self.state.now = now;
+        self.state.quarantine.look_at(None);
         step::early::follow_inputs(&mut self.state, ledger);
         events::read_pages(&mut self.state, ledger);
         self.state.finish_takeover(ledger);

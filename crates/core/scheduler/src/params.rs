@@ -24,6 +24,16 @@ pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
 pub const SPECULATION_BUDGET_MIN: u32 = 4;
 /// No fresh attempt is expected to be quicker than this, so that a busy machine's hiccup is not taken for a stall.
 pub const FRESH_ATTEMPT_MIN: Duration = millis(1500);
+/// Late attempts double the guess at a stage's time at most so often, and never beyond [`GUESS_MAX`]. From
+/// [`FRESH_ATTEMPT_MIN`] that reaches over an hour.
+pub const GUESS_DOUBLINGS_MAX: u32 = 12;
+pub const GUESS_MAX: Duration = Duration::from_hours(6);
+/// No estimate stands for a longer time, whatever workers claim.
+pub const ESTIMATE_MAX: Duration = Duration::from_hours(24 * 30);
+/// A job at which the scheduler panics is left alone for this long for each earlier panic, up to [`QUARANTINE_MAX`]. It is several
+/// times what a takeover can cost the other jobs.
+pub const QUARANTINE_STEP: Duration = Duration::from_mins(5);
+pub const QUARANTINE_MAX: Duration = Duration::from_hours(1);
 /// At the end of a stage, a second that a rival spends on an idle core counts as this many seconds of waste.
 pub const IDLE_CORE_PRICE: f64 = 0.1;
 /// A slow holder must stay slow for this share of the job's remaining transfer time before its output is copied. The
@@ -284,9 +294,6 @@ pub const AUDIT_RATE: f64 = 0.03;
 /// An account with no proven work has its first commitment audited at this rate. Mappers and reducers are exempt:
 /// auditing one would move a 2,000th of the full-size job again, and a notary is about to check them anyway.
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
-/// A new leader draws for a proof once all but one in this many of the accounts are back. If all the missing ones are honest, 2%
-/// of attackers are then 2.1%.
-pub const MISSING_FROM_DRAW_ONE_IN: usize = 20;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
 pub const OUTSIZED_SHARES: u64 = 64;

@@ -13,6 +13,7 @@ mod pass;
 mod prefetch;
 mod probation;
 mod quantiles;
+mod quarantine;
 mod ranking;
 mod read_order;
 mod runner;
@@ -45,6 +46,7 @@ pub(crate) use self::{
     pass::Pass,
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
+    quarantine::Quarantine,
     read_order::is_ordered_read,
     runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
     submitters::Submitters,
@@ -72,6 +74,9 @@ pub(crate) struct State {
     /// How many notaries the grid has, here or not. Zero if that was not said.
     pub notaries_listed: usize,
     pub takeover: Takeover,
+    pub quarantine: Quarantine,
+    /// See [`Scheduler::panic_at_jobs_with`](crate::Scheduler::panic_at_jobs_with).
+    pub fatal_mappers: Option<u32>,
     pub fleet: FleetState,
     /// As of the last tick.
     pub disks: FleetDisks,
@@ -123,6 +128,8 @@ impl State {
             notary_failures_max: NOTARY_FAILURES_MAX,
             notaries_listed: 0,
             takeover: Takeover::new(ledger, &start.predecessors),
+            quarantine: Quarantine::default(),
+            fatal_mappers: None,
             fleet: FleetState::default(),
             disks: FleetDisks::default(),
             cores: FleetCores::default(),
@@ -189,6 +196,10 @@ impl State {
 impl State {
     /// Takes on a running job. If it is active, this marks its tasks as dirty, also when it was open already.
     pub fn open_job(&mut self, job: &Job) {
+        if self.quarantine.contains(job.id) {
+            return;
+        }
+        self.quarantine.look_at(Some(job.id));
         self.early_jobs.extend(job.is_open().then_some((job.id, job.number)));
         let has_its_turn = self.submitters.insert(job);
         let is_active = self.jobs.contains_key(&job.id) || has_its_turn && self.task_room.take(job);
@@ -271,15 +282,22 @@ impl State {
 
     /// The ledger's job, if it is running and active.
     pub fn running_job<'a>(&self, ledger: &'a Ledger, id: JobId) -> Option<&'a Job> {
-        ledger.running_job(id).filter(|_| self.jobs.contains_key(&id))
+        let job = ledger.running_job(id).filter(|_| self.jobs.contains_key(&id));
+        job.inspect(|_| self.quarantine.look_at(Some(id)))
+    }
+
+    fn job(&self, job: JobId) -> &JobState {
+        self.quarantine.look_at(Some(job));
+        &self.jobs[&job]
     }
 
     pub fn job_mut(&mut self, job: JobId) -> &mut JobState {
+        self.quarantine.look_at(Some(job));
         self.jobs.get_mut(&job).expect("a job's state lives as long as its attempts and holdings")
     }
 
     pub fn stage(&self, job: JobId, stage: u8) -> &StageState {
-        self.jobs[&job].stage(stage)
+        self.job(job).stage(stage)
     }
 
     pub fn stage_mut(&mut self, job: JobId, stage: u8) -> &mut StageState {
@@ -287,7 +305,7 @@ impl State {
     }
 
     pub fn task(&self, job: JobId, task: TaskId) -> &TaskState {
-        self.jobs[&job].task(task)
+        self.job(job).task(task)
     }
 
     pub fn task_mut(&mut self, job: JobId, task: TaskId) -> &mut TaskState {

@@ -14,7 +14,8 @@ mod reconsider;
 mod redo;
 mod tick;
 
-use assay_ledger::{Command, Ledger};
+use assay_ledger::{Command, Job, Ledger};
+use assay_protocol::ToRunner;
 use rand::Rng;
 
 use crate::throughput::timing;
@@ -26,6 +27,8 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     }
     let is_tick = state.now >= state.next_tick;
     if is_tick {
+        let released = state.quarantine.release(state.now);
+        released.into_iter().filter_map(|id| ledger.running_job(id)).for_each(|job| open_again(state, job));
         cut_off::tick(state, rng);
         early::tick(state, ledger);
         state.disks = state.fleet.census().disks();
@@ -52,6 +55,12 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     attempts::place_queued(state, ledger);
     announce::changed_sources(state, ledger);
     announce::to_returned_attempts(state, ledger);
+}
+
+/// What the runners hold of a job was not noted while it was in quarantine.
+fn open_again(state: &mut State, job: &Job) {
+    state.open_job(job);
+    state.send(state.fleet.iter().map(|runner| runner.id()).collect(), ToRunner::TakeInventory);
 }
 
 fn admit_jobs(state: &mut State, ledger: &Ledger) {

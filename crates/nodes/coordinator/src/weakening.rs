@@ -19,6 +19,8 @@ pub struct Weakening {
     pub failures_max: Option<u8>,
     /// Be full with this many sessions, so that one machine can overfill a grid.
     pub sessions_max: Option<u32>,
+    /// Have the scheduler panic at each job that has this many mappers.
+    pub fatal_mappers: Option<u32>,
 }
 
 /// How strictly a grid in the lab checks its workers.
@@ -41,11 +43,11 @@ impl Weakening {
         *self == Self::default()
     }
 
-    pub(crate) fn configure(&self, mut scheduler: Scheduler) -> Scheduler {
+    pub(crate) fn configure(&self, scheduler: &mut Scheduler) {
         if let Some(failures) = self.failures_max {
             scheduler.set_failures_max(failures);
         }
-        scheduler
+        scheduler.panic_at_jobs_with(self.fatal_mappers);
     }
 
     pub(crate) fn apply(&self, pipeline: &mut Pipeline) -> AuditPolicy {

@@ -14,7 +14,7 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 use super::{estimate, eviction, needs, outsized};
 use crate::{
     ProposalId,
-    params::{AUDIT_RATE, MISSING_FROM_DRAW_ONE_IN, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS},
+    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS},
     state::{RunnerRank, RunnerState, SlotPool, State},
 };
 
@@ -37,12 +37,11 @@ pub(crate) enum AuditStep {
 /// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
 /// only if its draw is fair.
 ///
-/// An idle worker has few heartbeats, and takes up to a lease to leave a coordinator that has frozen. So while many of the earlier
-/// leader's accounts are missing, the wait is that long. They are known by name, so that newcomers cannot stand in for them.
+/// An idle worker has few heartbeats, and takes up to a lease to leave a coordinator that has frozen. So while any of the earlier
+/// leader's accounts may be missing, the wait is that long. They are known by name, so that newcomers cannot stand in for them.
 pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
-    let (expected, missing) = (state.takeover.accounts_expected, state.takeover.accounts_missing.len());
-    let are_many_missing = state.now < LEASE && missing * MISSING_FROM_DRAW_ONE_IN > expected;
-    is_proof(job, id) && (state.is_expecting_runners() || are_many_missing)
+    let is_any_missing = state.now < LEASE && !state.takeover.accounts_missing.is_empty();
+    is_proof(job, id) && (state.is_expecting_runners() || is_any_missing)
 }
 
 /// The producer's account, if this is its first commitment to be sampled and it has no proven work.

@@ -12,12 +12,17 @@ use super::seals;
 use crate::{
     params::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
-        FEW_SOURCES_MIN, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED,
-        SAMPLES_TRUSTED, UNBELIEVED_ONE_IN,
+        ESTIMATE_MAX, FEW_SOURCES_MIN, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED,
+        GUESS_DOUBLINGS_MAX, GUESS_MAX, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED, UNBELIEVED_ONE_IN,
     },
     state::{AttemptCost, RunnerState, SlotPool, State},
     throughput::{JobTraffic, StageTraffic},
 };
+
+/// An estimate as a time. Workers feed the estimates, so this is the only conversion: its result is safe to add and multiply.
+pub(crate) fn duration(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds.clamp(0.0, ESTIMATE_MAX.as_secs_f64())).unwrap_or_default()
+}
 
 /// What one task of a stage reads.
 pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
@@ -180,9 +185,10 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     let is_guess = soft.run_time.accounts()
         < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
     let fetch_s = input_bytes(state, job, stage) as f64 / rate;
-    let least_s = (fetch_s + FRESH_ATTEMPT_MIN.as_secs_f64())
-        * if is_guess { f64::from(soft.late).exp2() } else { 1.0 };
-    least_s.max(fetch_s + run_time.unwrap_or_default().as_secs_f64())
+    let least_s = fetch_s + FRESH_ATTEMPT_MIN.as_secs_f64();
+    let doublings = if is_guess { soft.late.min(GUESS_DOUBLINGS_MAX) } else { 0 };
+    let guess_s = (least_s * f64::from(doublings).exp2()).min(GUESS_MAX.as_secs_f64());
+    guess_s.max(least_s).max(fetch_s + run_time.unwrap_or_default().as_secs_f64())
 }
 
 /// Whether a stage's outputs are flowing about as fast as they ever have, and faster than one poor line would carry them.

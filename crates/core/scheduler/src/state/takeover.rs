@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -36,6 +37,8 @@ pub(crate) struct Takeover {
     listen_until: Duration,
     /// The [`first_attempt`] of each leader whose attempts may be adopted.
     predecessors: BTreeSet<AttemptId>,
+    /// The attempts that this leader gave out before its scheduler was replaced.
+    pub own_earlier: Range<AttemptId>,
     /// Those of their attempts that runners have brought.
     adopted: BTreeSet<AttemptId>,
     /// How many attempts this leader has placed on workers.
@@ -72,6 +75,7 @@ impl Takeover {
                 .collect(),
             listen_until,
             predecessors: predecessors.iter().copied().map(first_attempt).collect(),
+            own_earlier: AttemptId(0)..AttemptId(0),
             adopted: BTreeSet::new(),
             assignments: 0,
             unread_pages: VecDeque::new(),
@@ -98,7 +102,7 @@ impl Takeover {
     /// Whether an attempt that is not open may be adopted. A fetch capability is good for one try, so one that this leader
     /// issued, or has adopted before, is spent.
     pub fn adopt(&mut self, attempt: AttemptId) -> bool {
-        self.predecessors.contains(&first_attempt(attempt.0 >> ATTEMPT_COUNT_BITS))
-            && self.adopted.insert(attempt)
+        let is_predecessors = self.predecessors.contains(&first_attempt(attempt.0 >> ATTEMPT_COUNT_BITS));
+        (is_predecessors || self.own_earlier.contains(&attempt)) && self.adopted.insert(attempt)
     }
 }

@@ -1,6 +1,6 @@
 //! Bringing each dirty task's attempts into line with what it needs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, OutputStatus, SealState};
@@ -14,7 +14,7 @@ use crate::{
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
         audits::{self, AuditStep},
-        inflow,
+        estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
         outsized,
         redo::idle_lines,
@@ -50,6 +50,7 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
 }
 
 fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
+    assert_ne!(state.fatal_mappers, Some(job.pipeline.stage(0).tasks), "a planted bug");
     refresh_availability(state, job, id);
     backstop::observe(state, job, id);
     let (needs, mut is_rescued) = (TaskNeeds::of(state, job, id), false);
@@ -92,7 +93,7 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
     let first = state.holders(job, output).next().map(|holder| (holder.id(), holder.uplink.rate()));
     let Some((holder, rate)) = first else { return };
     let transfer_s = inflow::bytes_read(state, job, id, kind) as f64 / rate.max(TYPICAL_UPLINK_MIN);
-    let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
+    let transfer = estimate::duration(transfer_s);
     let is_batched = tiny::is_read_in_a_batch(state, job, id);
     let order = &mut state.stage_mut(job.id, id.stage).read_order;
     let tag = if is_batched { order.tag_tiny(holder, transfer) } else { order.tag(holder, transfer) };

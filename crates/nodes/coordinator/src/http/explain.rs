@@ -178,6 +178,9 @@ fn name_shortage(job: &JobActivity) -> Option<&'static str> {
 }
 
 fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
+    if outage.is_schedulers_bug() {
+        return outage.error.to_string();
+    }
     let runner = if outage.is_from_notary { "notary" } else { "worker" };
     let awaited = match outage.error.kind {
         FailureKind::DiskFull if !outage.is_from_notary => "room on the volunteers' disks",

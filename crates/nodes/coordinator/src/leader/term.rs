@@ -4,6 +4,7 @@
 //! waits for a gateway or for the log.
 
 use std::{
+    panic::{AssertUnwindSafe, resume_unwind},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,6 +13,7 @@ use assay_api::{Fleet, FleetReach};
 use assay_ledger::Command;
 use assay_raft::{Feed, Lagged};
 use assay_scheduler::{Effect, FleetActivity, JobActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
+use futures::FutureExt;
 use tokio::{
     runtime::Handle,
     sync::mpsc,
@@ -38,19 +40,30 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
     let (stop, runtime, ours) = (CancellationToken::new(), Handle::current(), shared.clone());
     let _stop_when_dropped = stop.clone().drop_guard();
     let thread = tokio::task::spawn_blocking(move || {
-        let predecessors = ours.replica.terms_before(term);
-        let start = TermStart { term, predecessors, seed: rand::random(), unix_time: unix_time() };
-        let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
-        scheduler.expect_notaries(ours.config.roster.notaries.len());
-        tracing::info!("the scheduler has taken on the running jobs");
-        #[cfg(feature = "lab")]
-        let scheduler = ours.config.lab.configure(scheduler);
-        let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
-        runtime.block_on(stop.run_until_cancelled(term.lead(new_links, decisions)))
+        let scheduler = Scheduler::without_jobs(start_of(&ours, term), &ledger);
+        let (began, routes) = (Instant::now(), Routes::default());
+        let mut led = Term {
+            began,
+            shared: ours,
+            scheduler,
+            ledger,
+            feed,
+            routes,
+            proposals,
+            undecided: 0,
+            new_links,
+            decisions,
+        };
+        runtime.block_on(stop.run_until_cancelled(led.lead_through_panics(term)))
     });
     let (ended, ()) = tokio::join!(thread, proposer::run(&shared, queue, decided));
     ended.expect("the scheduler has failed one of its own assertions");
     Lagged
+}
+
+fn start_of(shared: &Shared, term: u64) -> TermStart {
+    let predecessors = shared.replica.terms_before(term);
+    TermStart { term, predecessors, seed: rand::random(), unix_time: unix_time() }
 }
 
 struct Term {
@@ -61,26 +74,54 @@ struct Term {
     feed: Feed<Replicated>,
     routes: Routes,
     proposals: mpsc::UnboundedSender<(ProposalId, Command)>,
+    undecided: usize,
+    decisions: mpsc::UnboundedReceiver<Decisions>,
+    new_links: mpsc::Receiver<NewLink>,
 }
 
 impl Term {
-    async fn lead(
-        mut self,
-        mut new_links: mpsc::Receiver<NewLink>,
-        mut decisions: mpsc::UnboundedReceiver<Decisions>,
-    ) -> Result<(), Lagged> {
+    /// A scheduler that has panicked may be half way through a change, so nothing goes on from its state. Its successor takes
+    /// over as a new leader would: from a ledger that has all that was proposed, and from fresh inventories.
+    async fn lead_through_panics(&mut self, term: u64) -> Result<(), Lagged> {
+        loop {
+            let panic = match AssertUnwindSafe(self.lead()).catch_unwind().await {
+                Ok(ended) => return ended,
+                Err(panic) => panic,
+            };
+            // Each gateway links again, and has its runners take inventory.
+            self.routes = Routes::default();
+            while self.undecided > 0
+                && let Some(decided) = self.decisions.recv().await
+            {
+                self.undecided -= decided.len();
+            }
+            (self.ledger, _) = self.feed.take()?;
+            let successor = self.scheduler.successor(start_of(&self.shared, term), &self.ledger);
+            self.scheduler = successor.unwrap_or_else(|| resume_unwind(panic));
+            self.began = Instant::now();
+            tracing::error!("the scheduler has failed at a job, and begins afresh. Please report this bug");
+        }
+    }
+
+    async fn lead(&mut self) -> Result<(), Lagged> {
+        self.scheduler.expect_notaries(self.shared.config.roster.notaries.len());
+        #[cfg(feature = "lab")]
+        self.shared.config.lab.configure(&mut self.scheduler);
+        self.scheduler.take_on_jobs(&self.ledger);
+        tracing::info!("the scheduler has taken on the running jobs");
         let (mut ticks, mut views) = (interval(TICK), interval(VIEW_PERIOD));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         views.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let events = tokio::select! {
-                Some(NewLink { member_id, link }) = new_links.recv() => {
+                Some(NewLink { member_id, link }) = self.new_links.recv() => {
                     let suspects = self.routes.link(member_id, link);
                     self.publish_view();
                     self.events_of(suspects)
                 }
                 received = self.routes.receive() => self.events_of(received),
-                Some(decided) = decisions.recv() => {
+                Some(decided) = self.decisions.recv() => {
+                    self.undecided -= decided.len();
                     decided.into_iter().map(|(proposal, outcome)| SchedulerEvent::Decided { proposal, outcome }).collect()
                 }
                 _ = views.tick() => {
@@ -126,7 +167,9 @@ impl Term {
             Effect::Prefetch { to, prefetch } => self.routes.prefetch(to, Box::new(prefetch)),
             Effect::Renew(capability) => self.routes.renew(Box::new(capability)),
             Effect::Send { to, message } => self.routes.send(to, &message),
-            Effect::Propose { proposal, command } => drop(self.proposals.send((proposal, command))),
+            Effect::Propose { proposal, command } => {
+                self.undecided += usize::from(self.proposals.send((proposal, command)).is_ok());
+            }
         }
     }
 

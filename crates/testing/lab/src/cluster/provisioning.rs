@@ -57,6 +57,7 @@ pub(super) fn provision(
             assurance: spec.assurance,
             audit_rate: spec.audit_rate,
             failures_max: spec.failures_max,
+            fatal_mappers: spec.fatal_mappers,
             sessions_max: spec.sessions_max,
         };
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);

@@ -83,6 +83,9 @@ pub struct Spec {
     /// Fail a job after this many failures of one task that waiting cannot mend, instead of 26
     #[arg(long, value_name = "N")]
     pub failures_max: Option<u8>,
+    /// Have the scheduler panic at each job that has this many mappers
+    #[arg(long, hide = true)]
+    pub fatal_mappers: Option<u32>,
     /// Each coordinator is full with this many sessions
     #[arg(long, value_name = "N")]
     pub sessions_max: Option<u32>,

@@ -79,6 +79,25 @@ fn newcomers_do_not_stand_in_for_the_accounts_that_a_new_leader_has_yet_to_hear_
     withstand(&mut grid, job, HOUR, |_| {});
 }
 
+/// A receipt's risk rests on the attackers' share of the draw, which each absent honest account raises.
+#[test]
+fn a_new_leader_draws_no_auditor_while_a_single_account_of_many_is_on_its_way() {
+    let (mut grid, _) = grid(17, Behaviour::Honest);
+    (0..20).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+    let job = grid.submit(
+        tidewater_job(1e10, 120, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    grid.cut_off(grid.workers()[0], Duration::from_secs(20));
+    grid.fail_over();
+    let undrawn = grid.job(job).tasks().filter(|(_, task)| task.promised.is_none());
+    let undrawn: Vec<_> = undrawn.map(|(id, _)| id).collect();
+    let is_any_drawn = |grid: &Sim| undrawn.iter().any(|&id| grid.job(job).task(id).promised.is_some());
+    assert!(!grid.run_until(Duration::from_secs(19), is_any_drawn));
+    assert!(undrawn.iter().any(|&id| grid.job(job).auditors_owed(id).is_some()), "nothing was left to draw");
+    assert!(grid.run_until(Duration::from_secs(3), is_any_drawn), "all are back, and the draws still wait");
+}
+
 #[test]
 fn accounts_that_have_left_put_off_the_draws_only_once_however_often_the_leader_changes() {
     let (mut grid, _) = grid(17, Behaviour::Honest);

@@ -97,11 +97,10 @@ pub(crate) fn awaited_until(state: &State, job: &Job, attempt: &AttemptState) ->
     let fetched = 1.0 - attempt.reading.as_ref()?.lacking().count() as f64 / sources;
     let bytes = fetched * estimate::input_bytes(state, job, attempt.task.stage) as f64;
     // While uplinks are full, a byte that is sent again takes its time from the job, however fast it travels.
-    let refetch = Duration::try_from_secs_f64(bytes / estimate::fresh_uplink(state)).ok()?;
-    let typical =
-        Duration::try_from_secs_f64(estimate::typical_attempt_s(state, job, attempt.task.stage)).ok()?;
+    let refetch = estimate::duration(bytes / estimate::fresh_uplink(state));
+    let typical_s = estimate::typical_attempt_s(state, job, attempt.task.stage);
     let late_at = unhindered_since(state, job, attempt).unwrap_or(state.now)
-        + typical.mul_f64(1.0 + SPECULATION_MARGIN);
+        + estimate::duration(typical_s * (1.0 + SPECULATION_MARGIN));
     let until = late_at.min(state.now + refetch.min(state.now - attempt.started));
     (attempt.pool == SlotPool::Wide && attempt.is_making() && !attempt.is_reported).then_some(until)
 }

@@ -95,7 +95,7 @@ pub(crate) fn do_leavers_return(state: &State) -> bool {
 /// get as long.
 pub(crate) fn patience(state: &State, job: &Job, stage: u8) -> Duration {
     let make_s = estimate::quickest_attempt_s(state, job, stage) * waste_factor(state, job, stage);
-    Duration::try_from_secs_f64(make_s).unwrap_or_default() + unnoticed_time(state)
+    estimate::duration(make_s) + unnoticed_time(state)
 }
 
 /// Whether an output's holders have been away so seldom that one more return may be counted on.

@@ -249,3 +249,16 @@ fn a_slow_holder_is_given_as_long_as_a_copy_would_take_and_a_tenth_of_the_transf
     };
     assert_eq!(given_s(&[fleet_is_busy]), 10 + 10);
 }
+
+#[test]
+fn no_number_of_late_reducers_makes_a_wait_overflow_or_last_for_days() {
+    let mut fixture = Fixture::sealed(WIDTH);
+    let attempt = fixture.begin(0, REDUCER, AttemptKind::Produce);
+    for late in (0..1100).chain([u32::MAX]) {
+        fixture.stage(REDUCER).late = late;
+        let Fixture { state, job, .. } = &fixture;
+        let awaited = attempts::awaited_until(state, job, &state.attempts[&attempt]).unwrap();
+        let patience = outputs::patience(state, job, REDUCER.stage);
+        assert!(awaited.max(patience) < seconds(24 * 3600), "{late} late: {awaited:?}, {patience:?}");
+    }
+}
