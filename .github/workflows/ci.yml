@@ -21,6 +21,11 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: .ci/run
+      - if: failure()
+        uses: actions/upload-artifact@v4
+        with:
+          name: test-logs
+          path: target/test-logs
 
   dependencies:
     runs-on: ubuntu-latest

@@ -66,6 +66,7 @@ mod restores;
 mod results;
 mod revocation;
 mod samples;
+mod scheduler_panics;
 mod scientist;
 #[cfg(target_os = "linux")]
 mod scrapers;
@@ -155,10 +156,16 @@ fn fetch(cluster: &Cluster, job: JobId) -> PathBuf {
 #[cfg(unix)]
 fn restart_after(cluster: &mut Cluster, name: &str, prelude: &str) {
     let script = cluster.dir().join(format!("start-{name}"));
-    fs::write(&script, format!("#!/bin/sh\n{prelude}\nexec {:?} \"$@\"", assay().path())).unwrap();
-    fs::set_permissions(&script, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    write_script(&script, &format!("{prelude}\nexec {:?} \"$@\"", assay().path()));
     cluster.install(name, &Assay::at(script)).unwrap();
     cluster.await_trusted().unwrap();
+}
+
+/// Another process writes it. If this one did, another test's new child could hold it open, and it would be too "busy" to run.
+#[cfg(unix)]
+fn write_script(path: &Path, body: &str) {
+    let write = r#"printf '#!/bin/sh\n%s\n' "$1" >"$0" && chmod 755 "$0""#;
+    std::process::Command::new("sh").args(["-c", write]).arg(path).arg(body).succeed().unwrap();
 }
 
 /// Every file below `dir`. Those of a running node may be gone by the time they are used.

@@ -1,6 +1,6 @@
 //! Many sessions: a coordinator at its limit, and a swarm.
 
-use std::{os::unix::fs::PermissionsExt, process::Command, time::Duration};
+use std::{process::Command, time::Duration};
 
 use assay_commitment::SecretKey;
 use assay_https::{Client, Error, read_frame, write_frame};
@@ -28,16 +28,7 @@ fn a_coordinator_that_can_open_no_file_when_a_snapshot_is_due_goes_on() {
 fn a_coordinator_that_is_full_says_so_and_takes_a_waiting_worker_when_one_leaves() {
     const FILES: usize = 160;
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 1));
-    let confined = cluster.dir().join("confined");
-    fs::write(&confined, format!("#!/bin/sh\nulimit -n {FILES}\nexec {:?} \"$@\"\n", assay().path()))
-        .unwrap();
-    fs::set_permissions(&confined, fs::Permissions::from_mode(0o755)).unwrap();
-    // Another test's new process may have the script open for a moment.
-    until("the script to start", TIMEOUT, || {
-        Ok(cluster.install("coordinator-0", &Assay::at(&confined)).ok())
-    })
-    .unwrap();
-    cluster.await_trusted().unwrap();
+    crate::restart_after(&mut cluster, "coordinator-0", &format!("ulimit -n {FILES}"));
 
     let invitation = cluster.command(["invitation", "create", "crowd"]).succeed().unwrap();
     let (invitation, runtime) = (invitation.trim().parse().unwrap(), tokio::runtime::Runtime::new().unwrap());

@@ -5,7 +5,6 @@
 
 use std::{
     io::Read,
-    os::unix::fs::PermissionsExt,
     process::{Child, Command, Stdio},
     sync::LazyLock,
     thread,
@@ -155,12 +154,8 @@ fn a_job_whose_sandbox_version_is_gone_waits_and_says_why() {
 fn a_worker_that_is_too_old_waits_and_says_so_and_joins_when_it_may() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
     let strict = cluster.dir().join("strict");
-    let script = format!("#!/bin/sh\nASSAY_LAB_OLDEST_RELEASE=7.0.0 exec {:?} \"$@\"\n", assay().path());
-    fs::write(&strict, script).unwrap();
-    fs::set_permissions(&strict, fs::Permissions::from_mode(0o755)).unwrap();
-    // Another test's new process may have the script open for a moment.
-    until("the script to start", TIMEOUT, || Ok(cluster.install("coordinator-0", &Assay::at(&strict)).ok()))
-        .unwrap();
+    crate::write_script(&strict, &format!("ASSAY_LAB_OLDEST_RELEASE=7.0.0 exec {:?} \"$@\"", assay().path()));
+    cluster.install("coordinator-0", &Assay::at(&strict)).unwrap();
 
     let says_so = || worker_status(&cluster, "worker-0").contains("the oldest supported is 7.0.0");
     until("the worker to say that it is too old", TIMEOUT, || Ok(says_so().then_some(()))).unwrap();

@@ -27,8 +27,7 @@ impl User {
         // It starts nothing, and says so.
         let systemctl = format!("[ $2 != start ] && {has_systemd}");
         for (name, outcome) in [("systemctl", &systemctl[..]), ("xdg-open", "true")] {
-            fs::write(user.path(name), format!("#!/bin/sh\necho \"$@\" >>$0.calls\n{outcome}\n")).unwrap();
-            fs::set_permissions(user.path(name), fs::Permissions::from_mode(0o755)).unwrap();
+            crate::write_script(&user.path(name), &format!("echo \"$@\" >>$0.calls\n{outcome}"));
         }
         user
     }

@@ -42,9 +42,9 @@ is_a_good_guest() {
     on "pc$1" nft 'add table ip pc; add counter ip pc worker; add chain ip pc out { type filter hook output priority 0; th dport != 9 counter name worker; }'
     on "pc$1" bash -c 'exec timeout 10 dd if=/dev/zero bs=1200 >/dev/udp/198.51.100.254/9' 2>/dev/null &
     sleep 5
-    began=$SECONDS before=$(workers_bytes "$1")
+    began=${EPOCHREALTIME/[.,]/} before=$(workers_bytes "$1")
     wait $! || true
-    share=$((($(workers_bytes "$1") - before) * 100 / RATE / (SECONDS - began)))
+    share=$((($(workers_bytes "$1") - before) * 100 * 1000000 / RATE / (${EPOCHREALTIME/[.,]/} - began)))
     say "while its owner uploaded, it took $share% of the line"
     ((share <= 15)) || fail "the worker does not yield"
     watch_line "$1" &

@@ -25,7 +25,8 @@ use reqwest::{Method, Response};
 use tempfile::TempDir;
 
 use crate::{
-    grid::{Grid, free_address, parts, until},
+    grid::{Grid, parts, until},
+    ports::{free_address, spawn},
     seals::{download, finish},
     toy,
 };
@@ -47,14 +48,15 @@ impl Garage {
              [s3_api]\ns3_region = 'garage'\napi_bind_addr = '{api}'\n"
         );
         fs::write(dir.path().join("garage.toml"), config).unwrap();
-        let process = Command::new(program)
-            .args(["-c", "garage.toml", "server", "--single-node", "--default-bucket"])
-            .envs([("GARAGE_DEFAULT_ACCESS_KEY", &id), ("GARAGE_DEFAULT_SECRET_KEY", &secret)])
-            .env("GARAGE_DEFAULT_BUCKET", "commons")
-            .current_dir(&dir)
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
+        let process = spawn(
+            Command::new(program)
+                .args(["-c", "garage.toml", "server", "--single-node", "--default-bucket"])
+                .envs([("GARAGE_DEFAULT_ACCESS_KEY", &id), ("GARAGE_DEFAULT_SECRET_KEY", &secret)])
+                .env("GARAGE_DEFAULT_BUCKET", "commons")
+                .current_dir(&dir)
+                .stderr(Stdio::null()),
+        )
+        .unwrap();
         let bucket = Bucket {
             anonymous: false,
             name: "commons".into(),
@@ -81,7 +83,10 @@ static PROGRAM: LazyLock<PathBuf> = LazyLock::new(find_or_build);
 fn find_or_build() -> PathBuf {
     let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("garage");
     let built = root.join("bin/garage");
-    if Command::new("garage").arg("--version").output().is_ok() {
+    if spawn(Command::new("garage").arg("--version").stdout(Stdio::null()))
+        .and_then(|mut it| it.wait())
+        .is_ok()
+    {
         return "garage".into();
     }
     if !built.exists() {
@@ -91,7 +96,7 @@ fn find_or_build() -> PathBuf {
             .unwrap();
         let mut install = Command::new(env!("CARGO"));
         install.args(["install", "garage", "--version", "2.5.0", "--locked", "--root"]).arg(root);
-        assert!(install.status().unwrap().success(), "cannot install Garage");
+        assert!(spawn(&mut install).unwrap().wait().unwrap().success(), "cannot install Garage");
     }
     built
 }

@@ -27,7 +27,7 @@ pub struct Coordinator {
     pub jobs: BTreeMap<JobId, StorageState>,
     pub kept: Vec<PersistedOutput>,
     pub sessions: BTreeMap<NodeId, mpsc::UnboundedSender<ToRunner>>,
-    pub awaited: BTreeMap<AttemptId, oneshot::Sender<Report>>,
+    pub awaited: BTreeMap<AttemptId, Awaited>,
     /// All that it has been told, from which a real one would make receipts and explanations.
     pub heard: Vec<Report>,
     pub store_moves: u32,
@@ -35,6 +35,15 @@ pub struct Coordinator {
     pub cut_off: BTreeSet<NodeId>,
     /// Who has asked, in order.
     pub asked_about_mappers: Vec<NodeId>,
+    /// So many more questions for the roster are turned away.
+    pub rosters_to_withhold: u32,
+}
+
+/// An attempt that has been assigned, and not reported on.
+pub struct Awaited {
+    pub runner: NodeId,
+    pub message: ToRunner,
+    pub waiter: oneshot::Sender<Report>,
 }
 
 pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKey, roster: Roster) {
@@ -47,6 +56,10 @@ pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKe
                 std::future::pending().await
             }
             Postcard(Reply::EarlyMapper(None))
+        }
+        Ask::Roster if asked.lock().unwrap().rosters_to_withhold > 0 => {
+            asked.lock().unwrap().rosters_to_withhold -= 1;
+            Postcard(Reply::Unavailable("not yet".into()))
         }
         Ask::Roster => {
             Postcard(Reply::Roster { roster: newest, store_moves: asked.lock().unwrap().store_moves })
@@ -111,7 +124,7 @@ impl Coordinator {
             Report::Finding { attempt, .. } | Report::GaveUp { attempt, .. } => *attempt,
             _ => return,
         };
-        self.awaited.remove(&attempt).map(|waiter| waiter.send(report));
+        self.awaited.remove(&attempt).map(|awaited| awaited.waiter.send(report));
     }
 }
 
@@ -151,7 +164,16 @@ async fn converse(
             return Ok(());
         }
         match message {
-            ToCoordinator::Inventory(_) => drop(state.sessions.insert(runner, outbox.clone())),
+            ToCoordinator::Inventory(inventory) => {
+                let earlier = state.sessions.insert(runner, outbox.clone());
+                // A notary that withdraws drops its attempts with its session. A real leader assigns them again too.
+                let is_new_session = earlier.is_none_or(|it| !it.same_channel(&outbox));
+                for (id, awaited) in state.awaited.iter().filter(|(_, it)| it.runner == runner) {
+                    if is_new_session && !inventory.running.iter().any(|it| it.body.attempt == *id) {
+                        outbox.send(awaited.message.clone()).ok();
+                    }
+                }
+            }
             ToCoordinator::Report(Report::Summon { worker, id }) => {
                 let summons = ToRunner::Summoned { notary: runner, id };
                 state.sessions.get(&worker).inspect(|session| drop(session.send(summons)));

@@ -3,15 +3,15 @@
 use std::{
     collections::BTreeMap,
     fs,
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_api::{
     Problem,
-    notary::{bearer, part_path},
+    notary::{HEALTH_PATH, Health, bearer, part_path},
 };
 use assay_commitment::{Hash, PieceRef, SecretKey, Signed};
 use assay_dataflow::{JobId, Pipeline, TaskId};
@@ -28,7 +28,8 @@ use tempfile::TempDir;
 use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
-    coordinator::{self, Coordinator},
+    coordinator::{self, Awaited, Coordinator},
+    ports::{self, free_address},
     toy::{self, Lie, Toy},
 };
 
@@ -66,16 +67,6 @@ impl Drop for Process {
 
 pub fn new_key() -> SecretKey {
     SecretKey::from_bytes(rand::random())
-}
-
-/// Below the range that the system hands out, so that nobody takes it while its node is down.
-pub fn free_address() -> SocketAddr {
-    let addresses =
-        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..30000))));
-    let has_udp =
-        |at: &SocketAddr| [0, 1].iter().all(|next| UdpSocket::bind((at.ip(), at.port() + next)).is_ok());
-    let is_free = |at: &SocketAddr| has_udp(at) && TcpListener::bind(at).is_ok();
-    addresses.take(1000).find(is_free).unwrap()
 }
 
 impl Grid {
@@ -130,7 +121,34 @@ impl Grid {
         grid
     }
 
+    /// If all notaries then run, it waits until each takes requests. They may still be catching up.
     pub async fn start_notary(&mut self, at: usize) -> anyhow::Result<()> {
+        self.launch_notary(at).await?;
+        let is_catching_up =
+            |why: &str| why.starts_with("catching up") || why.starts_with("checking which copies");
+        if self.notaries.iter().all(Option::is_some) {
+            for at in 0..self.notaries.len() {
+                self.until_health(at, |why| why.is_none_or(is_catching_up)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// `is_awaited` is told why the notary is not ready.
+    pub async fn until_health(&self, at: usize, is_awaited: impl Fn(Option<&str>) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let health = self.bare_request(at, Method::GET, HEALTH_PATH).send().await.unwrap();
+            let Health { not_ready, .. } = health.json().await.unwrap();
+            if is_awaited(not_ready.as_deref()) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "notary {at} still says {not_ready:?}");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    pub async fn launch_notary(&mut self, at: usize) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (config, process) = (self.configs[at].clone(), Process(Some(runtime)));
         let started = process.0.as_ref().unwrap().spawn(async {
@@ -145,6 +163,7 @@ impl Grid {
 
     pub fn stop_notary(&mut self, at: usize) {
         self.notaries[at] = None;
+        ports::await_spawns();
         self.coordinator.lock().unwrap().sessions.remove(&self.notary(at).id);
     }
 
@@ -257,11 +276,19 @@ impl Grid {
     }
 
     pub async fn attempt(&self, runner: &Peer, kind: AttemptKind, task: TaskId) -> Report {
-        let (assignment, (waiter, report)) = (Box::new(self.assignment(kind, task)), oneshot::channel());
-        self.coordinator.lock().unwrap().awaited.insert(assignment.attempt, waiter);
-        let capability = Box::new(self.key.sign(assignment.capability(runner.id, 0)));
-        self.tell(runner, ToRunner::Assign { assignment, capability }).await;
+        let report = self.assign(runner, kind, task).await;
         tokio::time::timeout(TIMEOUT, report).await.expect("the attempt hangs").unwrap()
+    }
+
+    async fn assign(&self, runner: &Peer, kind: AttemptKind, task: TaskId) -> oneshot::Receiver<Report> {
+        let (assignment, (waiter, report)) = (Box::new(self.assignment(kind, task)), oneshot::channel());
+        let capability = Box::new(self.key.sign(assignment.capability(runner.id, 0)));
+        until(|| self.coordinator.lock().unwrap().sessions.contains_key(&runner.id)).await;
+        let (attempt, message) = (assignment.attempt, ToRunner::Assign { assignment, capability });
+        let mut coordinator = self.coordinator.lock().unwrap();
+        coordinator.sessions[&runner.id].send(message.clone()).unwrap();
+        coordinator.awaited.insert(attempt, Awaited { runner: runner.id, message, waiter });
+        report
     }
 
     /// Has a worker run a task, and takes its answer for the task's output.
@@ -339,4 +366,25 @@ pub async fn until(holds: impl Fn() -> bool) {
         }
     };
     tokio::time::timeout(TIMEOUT, waiting).await.expect("it never came to pass");
+}
+
+#[tokio::test]
+async fn a_grid_has_started_only_once_its_notaries_know_the_keys() {
+    let mut grid = Grid::plan(1).await;
+    grid.coordinator.lock().unwrap().rosters_to_withhold = 30;
+    grid.start_notary(0).await.unwrap();
+    grid.upload(0, b"part").await.unwrap();
+}
+
+#[tokio::test]
+async fn an_attempt_that_was_lost_with_a_session_is_assigned_again() {
+    let mut grid = Grid::start(1).await;
+    grid.submit(&parts(5, 100)).await;
+    grid.stop_notary(0);
+    let (dead_session, _unread) = tokio::sync::mpsc::unbounded_channel();
+    grid.coordinator.lock().unwrap().sessions.insert(grid.notary(0).id, dead_session);
+    let report = grid.assign(&grid.notary(0), AttemptKind::Adjudicate, TaskId::new(0, 0)).await;
+    grid.start_notary(0).await.unwrap();
+    let report = tokio::time::timeout(TIMEOUT, report).await.expect("the attempt hangs").unwrap();
+    assert!(matches!(report, Report::Finding { finding: Finding::Ran { .. }, .. }), "{report:?}");
 }

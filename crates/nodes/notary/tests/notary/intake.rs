@@ -37,7 +37,8 @@ async fn is_saved(grid: &Grid, notary: usize, name: PieceRef) -> bool {
 async fn a_notary_whose_store_the_grid_has_left_neither_saves_nor_reads() {
     let mut grid = Grid::plan(1).await;
     grid.coordinator.lock().unwrap().store_moves = 1;
-    grid.start_notary(0).await.unwrap();
+    grid.launch_notary(0).await.unwrap();
+    grid.until_health(0, |why| why.is_some_and(|why| why.contains("a store that the grid has left"))).await;
     let refused = grid.upload(0, &parts(1, 100)[0]).await.unwrap_err();
     assert!(refused.message.contains("a store that the grid has left"), "{refused}");
     let download = grid.request(0, Method::GET, &file_path(grid.job, PieceRef::of(b"new")), Access::Download);

@@ -11,6 +11,7 @@ mod churn;
 pub(crate) mod cores;
 mod faults;
 mod jobs;
+mod kept_logs;
 mod manifest;
 mod metrics;
 pub(crate) mod pid_registry;
@@ -333,5 +334,6 @@ impl Drop for Cluster {
             }
         }
         let _ = PidRegistry::of(&self.dir).stop_all();
+        kept_logs::keep(&self.dir);
     }
 }

@@ -398,7 +398,8 @@ fn an_update_below_another_users_folder_is_not_run() {
 
     // Root is kept out of such a folder altogether, so only a third user reaches the check of the update.
     let copy = outer.path().join("assay");
-    fs::copy(assay().path(), &copy).unwrap();
+    // By another process, for the reason that `write_script` gives.
+    std::process::Command::new("cp").arg(assay().path()).arg(&copy).succeed().unwrap();
     Command::new("chmod").args(["-R", "a+rX"]).arg(outer.path()).succeed().unwrap();
     let mut as_third_user = Command::new(copy);
     std::os::unix::process::CommandExt::uid(&mut as_third_user, 54320)
