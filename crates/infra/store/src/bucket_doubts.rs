@@ -32,7 +32,11 @@ impl Volume {
 
     /// Fails unless a reply with wrong contents, which gave the object's size as `bytes`, has the size that is listed.
     pub async fn check_is_listed_as(&self, path: &Path, bytes: u64) -> Result<(), Error> {
-        if self.is_on_disk() || self.listed_bytes(path).await? == Some(bytes) { Ok(()) } else { Err(contradicted(path)) }
+        if self.is_on_disk() || self.listed_bytes(path).await? == Some(bytes) {
+            Ok(())
+        } else {
+            Err(contradicted(path))
+        }
     }
 
     /// Fails unless such a reply was the stored object. Among a million objects some are as long as any page, so the stamp

@@ -75,7 +75,9 @@ impl Store {
     async fn read_at_once(&self, reading: Reading) -> Result<(), Error> {
         let mut outcome = Ok(());
         for job in self.volume.jobs().await? {
-            if reading == Reading::All || self.volume.checklist.begin(job, Chore::Vouch, ()).await.done().is_none() {
+            if reading == Reading::All
+                || self.volume.checklist.begin(job, Chore::Vouch, ()).await.done().is_none()
+            {
                 let read = self.read_job(first_key(job), None).await;
                 if read.is_ok() {
                     self.vouch_for(job).await;
@@ -233,7 +235,8 @@ mod tests {
 
     #[tokio::test]
     async fn during_a_drain_nothing_is_confirmed_before_a_copy_that_rotted_in_place_is_found() {
-        let (dir, piece) = (tempfile::tempdir().unwrap(), Piece::from_bytes(vec![1; 2 * pack::PACKED_BYTES_MAX]));
+        let (dir, piece) =
+            (tempfile::tempdir().unwrap(), Piece::from_bytes(vec![1; 2 * pack::PACKED_BYTES_MAX]));
         let [staying, leaving] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
         let store = Store::on_disks(dir.path(), &staying, &[]).unwrap().without(&[leaving.id()]);
         let key = Kind::Input.key(JobId(1), piece.name().hash);

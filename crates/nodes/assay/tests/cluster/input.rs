@@ -1,5 +1,8 @@
 //! Input that is compressed, or not what its user thinks it is: the answer is right, or the user is told.
 
+#[cfg(unix)]
+mod naming;
+
 use std::process::Command;
 
 use super::{pipelines::BUILD, *};

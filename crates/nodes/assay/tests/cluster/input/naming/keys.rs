@@ -1,0 +1,108 @@
+//! What an idempotency key finds.
+
+use std::{io::Write, process::Stdio};
+
+use assay_lab::Role;
+
+use super::*;
+
+#[test]
+fn a_pipe_is_not_submitted_from_its_middle_once_its_key_has_been_used_and_freed() {
+    let scene = Scene::new(1);
+    let submit = "assay job submit --key march --pipeline show -";
+    let mut stalled = scene.bash(submit).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let is_open = || {
+        anyhow::Ok(block_on(scene.cluster.client().quotas())?.into_iter().find(|it| !it.uploads.is_empty()))
+    };
+    until("its upload", TIMEOUT, is_open).unwrap();
+    scene.run(&format!("assay job delete $(cat a.fq | {submit} --wait)"));
+    // The client leaves before it has read it all.
+    _ = stalled.stdin.take().unwrap().write_all(seeded::fastq(9, 10_000).as_bytes());
+    let ended = stalled.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("a pipe cannot be read again"), "{said}");
+    assert!(is_open().unwrap().is_none());
+}
+
+#[test]
+fn the_key_of_a_job_on_a_dataset_outlasts_the_datasets_own_job() {
+    let mut scene = Scene::new(1);
+    let hold = scene.cluster.names(Role::Worker);
+    hold.iter().for_each(|worker| scene.cluster.kill(worker));
+    let first =
+        scene.run("assay job submit --keep-input --no-checksums --pipeline show a.fq").parse().unwrap();
+    let dataset = scene.cluster.status(first).unwrap().dataset.unwrap();
+    let submit = format!("assay job submit --key second --pipeline show dataset:{dataset}");
+    let second = scene.run(&submit);
+    hold.iter().for_each(|worker| scene.cluster.restart(worker).unwrap());
+    scene.cluster.wait(first).unwrap();
+    assert_eq!(scene.run(&submit), second);
+}
+
+#[test]
+fn a_key_finds_its_job_by_parameters_and_contents_and_for_a_pipeline_by_their_order() {
+    let scene = Scene::new(1);
+    scene.write("long.fq", &seeded::fastq(4, 9));
+    let counted = scene.job("--key counted a.fq b.fq long.fq").id;
+    for same in ["b.fq a.fq long.fq", "long.fq a.fq b.fq", "--reducers 3 --input-size 1MB a.fq b.fq long.fq"]
+    {
+        assert_eq!(scene.job(&format!("--key counted {same}")).id, counted);
+    }
+    for other in
+        ["a.fq c.fq long.fq", "a.fq b.fq", "--k 21 a.fq b.fq long.fq", "--keep-input a.fq b.fq long.fq"]
+    {
+        scene.expect_refusal(&format!("--key counted {other}"), "choose another key");
+    }
+    scene.job("--key shown --pipeline show a.fq long.fq");
+    scene.expect_refusal("--key shown --pipeline show long.fq a.fq", "choose another key");
+    scene.pipeline("show", "split = 'fastq', part_bytes = 300", "show", "3");
+    scene.expect_refusal("--key shown --pipeline show a.fq long.fq", "choose another key");
+}
+
+/// A declared size changes the fingerprint, as the way in which release 0.4.0 fetched a result did.
+#[test]
+fn a_key_finds_its_job_on_a_result_whatever_the_fingerprint_was() {
+    let scene = Scene::new(1);
+    let folder = format!("job:{}/out", scene.job("--pipeline copy a.fq").id);
+    let name = format!("{folder}/0000000.fq");
+    let first = scene.job(&format!("--key step --pipeline show --input-size 1kB {name}")).id;
+    assert_eq!(scene.job(&format!("--key step --pipeline show {folder}")).id, first);
+    let other = scene.job("--pipeline copy b.fq").id;
+    scene.expect_refusal(&format!("--key step --pipeline show job:{other}"), "choose another key");
+}
+
+#[test]
+fn a_sample_keeps_its_job_when_the_sheet_is_sorted_or_moved_and_not_when_its_reads_change() {
+    let scene = Scene::new(1);
+    scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\nbo,s3://lab/c.fq\nbo,s3://lab/a.fq\n");
+    let first = scene.run("assay job submit --samples sheet.csv");
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nann,b.fq\nbo,s3://lab/a.fq\nbo,s3://lab/c.fq\n");
+    assert_eq!(scene.run("assay job submit --samples sheet.csv"), first);
+    assert_eq!(
+        scene.run("mkdir new; cp ?.fq sheet.csv new; assay job submit --samples new/sheet.csv"),
+        first
+    );
+
+    let changed = scene.run("cp c.fq new/b.fq; assay job submit --wait --samples new/sheet.csv");
+    let ann = changed.split_whitespace().nth(1).unwrap().parse().unwrap();
+    assert_eq!(
+        (scene.cluster.status(ann).unwrap().root, scene.job_count()),
+        (scene.reference("a.fq c.fq"), 3)
+    );
+    assert_eq!(scene.run("assay job submit --samples new/sheet.csv"), changed);
+}
+
+#[test]
+fn a_sample_finds_the_job_of_the_key_that_release_0_5_0_gave_it() {
+    let scene = Scene::new(1);
+    let describe = |name| {
+        let path = scene.path(name).canonicalize().unwrap();
+        (path.display().to_string(), Some(path.metadata().unwrap().len()))
+    };
+    let files = Vec::from(["b.fq", "a.fq"].map(describe));
+    let request = (None::<String>, "ann", files, assay_tidewater::Params::default(), "[None, None, None]");
+    let job =
+        scene.job(&format!("--key {} --name ann b.fq a.fq", Hash::of_value("assay sample", &request))).id;
+    scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\n");
+    assert_eq!(scene.run("assay job submit --samples sheet.csv"), format!("ann\t{job}"));
+}

@@ -1,0 +1,46 @@
+//! One file under two names.
+
+use super::*;
+
+#[test]
+fn a_file_that_two_samples_have_is_refused_wherever_it_lies() {
+    let scene = Scene::new(1);
+    scene.job("--name parent --pipeline copy a.fq");
+    let url = format!("{}/lab/a.fq", scene.bucket.endpoint());
+    for [ann, bo] in
+        [["s3://lab/a.fq"; 2], [&*url; 2], ["s3://lab/a*", "s3://lab/?.fq"], ["job:parent", "job:parent/out"]]
+    {
+        scene.write("sheet.csv", &format!("sample,file\nann,{ann}\nbo,{bo}\n"));
+        scene.expect_refusal("--samples sheet.csv", "is given more than once");
+    }
+    scene.run("assay job submit --allow-repeats --samples sheet.csv");
+    scene.write("sheet.csv", "sample,file\nann,b.fq\nbo,s3://lab/absent.fq\n");
+    scene.expect_refusal("--samples sheet.csv", "absent.fq");
+}
+
+#[test]
+fn one_object_by_its_key_and_by_its_url_is_refused() {
+    let scene = Scene::new(1);
+    scene.expect_refusal(
+        &format!("s3://lab/a.fq {}/lab/a.fq", scene.bucket.endpoint()),
+        "is given more than once",
+    );
+}
+
+#[test]
+fn a_pipe_that_repeats_another_input_is_refused_without_checksums_and_without_a_grid() {
+    let scene = Scene::new(1);
+    for twice in ["a.fq b.fq <(cat a.fq)", "<(cat a.fq) <(cat a.fq)"] {
+        scene.expect_refusal(&format!("--no-checksums {twice}"), "is given more than once");
+        for flags in ["", "--pipeline show"] {
+            let said =
+                scene.bash(&format!("assay reference --out refused {flags} {twice}")).succeed().unwrap_err();
+            assert!(
+                said.to_string().contains("is given more than once") && !scene.path("refused").exists(),
+                "{said}"
+            );
+        }
+        scene.reference(&format!("--allow-repeats {twice}"));
+    }
+    assert_eq!(scene.job("--no-checksums a.fq <(cat b.fq)").root, scene.reference("<(cat a.fq) b.fq"));
+}
