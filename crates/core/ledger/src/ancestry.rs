@@ -1,8 +1,8 @@
 //! Which results each job has read, and how well those were proven.
 //!
 //! A result is no surer than what it was computed from. So the ledger keeps a small record of each job that has read a
-//! result or has been read. A record stays while its job has a status, or a child has a record, so deleting a parent changes
-//! no descendant's receipt.
+//! result or has been read. A record stays while its job has a status or a kept input, or a child has a record. So deleting a parent
+//! changes no descendant's receipt, and a dataset passes on the results that it was made of.
 //!
 //! A job's parents are told by the names of its inputs and program files. Their roots and risks come from the ledger alone.
 //! No command's outcome depends on these records.
@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, ProofTerms, Risk};
+use assay_program::{InputSummary, ProgramFile};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, Job, Ledger};
+use crate::{Ending, Job, Ledger, Submission};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ancestry(OrdMap<JobId, Record>);
@@ -68,21 +69,29 @@ impl Record {
     }
 }
 
+/// The jobs whose results these files are from.
+fn named_in(inputs: &[InputSummary], program_files: &[ProgramFile]) -> BTreeSet<JobId> {
+    let names = inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name));
+    names.filter_map(|name| JobId::of_result_file(name)).collect()
+}
+
 impl Ancestry {
     fn add(&mut self, job: &Job, ledger: &Ledger) {
-        let inputs = job.inputs.iter().map(|file| &file.name);
-        let names = inputs.chain(job.program_files.iter().map(|file| &file.name));
-        let named: BTreeSet<JobId> = names.filter_map(|name| JobId::of_result_file(name)).collect();
+        let named = named_in(&job.inputs, &job.program_files);
         if named.is_empty() {
             return;
         }
         let mut record = Record::without_parents(job);
+        let is_forgotten = |id: &JobId| ledger.format() >= 5 && ledger.job(*id).is_none();
+        let remembered = self.roots_of(named.iter().copied().filter(is_forgotten).collect());
+        remembered.keys().for_each(|id| self.0[id].children += 1);
         for id in named {
-            // Parents are older than their children, so no record is its own ancestor.
-            let parent = ledger.job(id).filter(|parent| parent.number < job.number);
-            record.parents.insert(id, parent.and_then(|parent| self.hold(parent)));
+            // A parent is finalized before its child is acknowledged, so no record is its own ancestor.
+            let parent = ledger.job(id).filter(|parent| !ledger.overlooks(parent, job));
+            let root = parent.and_then(|parent| self.hold(parent));
+            record.parents.insert(id, root.or(remembered.get(&id).copied()));
         }
-        let inherited = self.above(&record).into_iter().map(|ancestor| ancestor.collusion());
+        let inherited = self.above(&record.parents).into_iter().map(|ancestor| ancestor.collusion());
         record.collusion = Risk::of_any([record.collusion].into_iter().chain(inherited));
         self.0.insert(job.id, record);
     }
@@ -94,11 +103,21 @@ impl Ancestry {
         Some(root)
     }
 
+    /// The roots of these jobs, as far as their children's records have them.
+    fn roots_of(&self, mut jobs: BTreeSet<JobId>) -> BTreeMap<JobId, Hash> {
+        jobs.retain(|id| self.0.contains_key(id));
+        if jobs.is_empty() {
+            return BTreeMap::new();
+        }
+        let links = self.0.values().flat_map(|record| &record.parents).filter(|(id, _)| jobs.contains(id));
+        links.filter_map(|(&id, &root)| Some((id, root?))).collect()
+    }
+
     /// Each ancestor once, however many ways lead to it, the nearest first.
-    fn above<'a>(&'a self, record: &Record) -> Vec<Ancestor<'a>> {
+    fn above<'a>(&'a self, parents: &OrdMap<JobId, Option<Hash>>) -> Vec<Ancestor<'a>> {
         let mut ancestors = Vec::new();
         let mut seen = BTreeSet::new();
-        let mut links: BTreeSet<_> = record.parents.clone().into_iter().collect();
+        let mut links: BTreeSet<_> = parents.clone().into_iter().collect();
         let mut generation = 0;
         while !links.is_empty() {
             generation += 1;
@@ -121,7 +140,7 @@ impl Ledger {
     /// The jobs whose results `job` depends on, the nearest first. They never change once it is acknowledged.
     pub fn ancestors(&self, job: JobId) -> Vec<Ancestor<'_>> {
         let ancestry = &self.ancestry;
-        ancestry.0.get(&job).map_or(Vec::new(), |record| ancestry.above(record))
+        ancestry.0.get(&job).map_or(Vec::new(), |record| ancestry.above(&record.parents))
     }
 
     /// The jobs whose results `job` itself reads, with their roots.
@@ -140,6 +159,24 @@ impl Ledger {
         self.ancestry.0.get(&job).is_some_and(|record| record.made != Made::InTime)
     }
 
+    /// Format 4 takes no job for a parent that began after its child's early job did.
+    fn overlooks(&self, parent: &Job, child: &Job) -> bool {
+        self.format() < 5 && parent.number >= child.number
+    }
+
+    /// A parent that the active format would call unknown in this job's receipt, although it is known.
+    pub fn overlooked_parent(&self, submission: &Submission) -> Option<JobId> {
+        let child = self.early_job(submission.job)?;
+        let mut named = named_in(&submission.inputs, &submission.program_files).into_iter();
+        named.find(|&id| self.job(id).is_some_and(|parent| self.overlooks(parent, child)))
+    }
+
+    /// The jobs whose results these files are from, with their ancestors, as far as they are still recorded.
+    pub fn recorded_sources(&self, files: &[InputSummary]) -> Vec<Ancestor<'_>> {
+        let roots = self.ancestry.roots_of(named_in(files, &[]));
+        self.ancestry.above(&roots.into_iter().map(|(id, root)| (id, Some(root))).collect())
+    }
+
     /// For a job that has just been acknowledged.
     pub(crate) fn note_parents(&mut self, id: JobId) {
         let mut ancestry = std::mem::take(&mut self.ancestry);
@@ -147,13 +184,14 @@ impl Ledger {
         self.ancestry = ancestry;
     }
 
-    /// For a job whose status has just been forgotten: drops the records that only it had a use for.
+    /// For a job whose status or kept input has just gone: drops the records that only it had a use for.
     pub(crate) fn forget_parents(&mut self, id: JobId) {
         let mut candidates = vec![id];
         while let Some(id) = candidates.pop() {
             let has_status = self.jobs.contains_key(&id);
+            let has_input = self.format() >= 5 && self.closed_input(id).is_some();
             let records = &mut self.ancestry.0;
-            if has_status || records.get(&id).is_some_and(|record| record.children > 0) {
+            if has_status || has_input || records.get(&id).is_some_and(|record| record.children > 0) {
                 continue;
             }
             let parents = records.remove(&id).into_iter().flat_map(|record| record.parents);

@@ -105,9 +105,7 @@ impl Ledger {
     }
 
     fn inputs_older(&self, age: Duration) -> Vec<JobId> {
-        let pinned = self.pinned_inputs();
-        let free = self.kept_inputs().map(|kept| kept.job).filter(|id| !pinned.contains(id));
-        free.filter(|&id| self.age_of(DatasetId::Input(id)) >= age).collect()
+        self.unpinned_inputs().filter(|&id| self.age_of(DatasetId::Input(id)) >= age).collect()
     }
 
     fn results_older(&self, age: Duration) -> Vec<JobId> {
@@ -142,6 +140,15 @@ impl Ledger {
     pub(crate) fn keep_upload(&mut self, id: JobId) -> Outcome {
         if self.upload(id).is_none() {
             return Outcome::Refused(Refusal::UnknownJob);
+        }
+        self.datasets.touch(DatasetId::Input(id));
+        Outcome::Done
+    }
+
+    /// As [`keep_upload`](Self::keep_upload), or begins the retention period of an ended job's kept input afresh.
+    pub(crate) fn keep_input(&mut self, id: JobId) -> Outcome {
+        if self.format() < 5 || self.closed_input(id).is_none() || self.running.contains(&id) {
+            return self.keep_upload(id);
         }
         self.datasets.touch(DatasetId::Input(id));
         Outcome::Done

@@ -27,9 +27,10 @@ enum Latest {
         /// All that is older than it, and that a request can name.
         older: OrdSet<JobId>,
     },
-    Confirmed {
-        term: u64,
-    },
+    /// Format 4 forgot what was older.
+    Confirmed { term: u64 },
+    /// A request can be held up until after the confirmation, so what is older is remembered.
+    ConfirmedWithOlder { term: u64, older: OrdSet<JobId> },
 }
 
 impl From<crate::format_3_pause::Setbacks> for ColdStarts {
@@ -53,13 +54,18 @@ impl Ledger {
     fn cold_start_term(&self) -> u64 {
         match self.cold_starts.latest {
             Latest::None => 0,
-            Latest::Unconfirmed { term, .. } | Latest::Confirmed { term } => term,
+            Latest::Unconfirmed { term, .. }
+            | Latest::Confirmed { term }
+            | Latest::ConfirmedWithOlder { term, .. } => term,
         }
     }
 
     pub(crate) fn start_cold(&mut self, term: u64) -> Outcome {
         if self.unrecorded_cold_start(term).is_some() {
-            let older = self.jobs.keys().chain(self.datasets.uploads()).copied().collect();
+            let mut older: OrdSet<_> = self.jobs.keys().chain(self.datasets.uploads()).copied().collect();
+            if self.format() >= 5 {
+                older.extend(self.kept_inputs().map(|kept| kept.job));
+            }
             self.cold_starts.latest = Latest::Unconfirmed { term, older };
             self.edits.void_marks(term);
             self.cold_starts.format_3_pause.is_on = false;
@@ -68,21 +74,25 @@ impl Ledger {
     }
 
     pub(crate) fn confirm(&mut self, delete_older: bool) -> Outcome {
-        if !self.awaits_confirmation() {
+        let Latest::Unconfirmed { term, older } = self.cold_starts.latest.clone() else {
             return Outcome::Done;
-        }
+        };
         if let Some(retention) = self.retention.filter(|_| !delete_older)
             && let Err(refusal) = self.check_none_older(retention.seconds)
         {
             return Outcome::Refused(refusal);
         }
-        self.cold_starts.latest = Latest::Confirmed { term: self.cold_start_term() };
+        self.cold_starts.latest = if self.format() >= 5 {
+            Latest::ConfirmedWithOlder { term, older }
+        } else {
+            Latest::Confirmed { term }
+        };
         Outcome::Done
     }
 
-    /// Whether the ledger may have forgotten that somebody wanted to keep this job or upload.
-    pub(crate) fn is_unconfirmed(&self, id: JobId) -> bool {
-        matches!(&self.cold_starts.latest, Latest::Unconfirmed { older, .. } if older.contains(&id))
+    /// Whether the ledger may have forgotten that somebody wanted to keep this job, upload or input.
+    pub(crate) fn is_older_than_cold_start(&self, id: JobId) -> bool {
+        matches!(&self.cold_starts.latest, Latest::Unconfirmed { older, .. } | Latest::ConfirmedWithOlder { older, .. } if older.contains(&id))
     }
 
     /// Nothing can overtake an order about a job that the ledger does not know, so that must show that it is from this history.
@@ -96,7 +106,7 @@ impl Ledger {
         if !matches!(action, Action::DeleteForgotten(_)) || self.cold_start_term() == 0 {
             return Ok(());
         }
-        if !is_tagged && self.awaits_confirmation() {
+        if !is_tagged && (self.awaits_confirmation() || self.format() >= 5) {
             return Err(Refusal::Untagged);
         }
         if has_our_mark { Ok(()) } else { Err(Refusal::Overtaken) }

@@ -439,6 +439,9 @@ pub enum Refusal {
     /// The dataset is part of this one.
     #[error("the dataset is part of dataset {0}; delete that one first")]
     DatasetIncluded(DatasetName),
+    /// The order's token is neither the owner's nor an operator's.
+    #[error("only its owner or an operator may change that, so nothing was changed")]
+    NotPermitted,
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

@@ -6,10 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::PieceRef;
-use assay_dataflow::JobId;
+use assay_dataflow::{DatasetName, JobId};
 use assay_protocol::{Needed, StorageState};
 use imbl::{OrdMap, OrdSet};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{ClosedInput, Ledger, load::Load, open_upload::OpenUpload, room::Footprint};
 
@@ -56,6 +56,9 @@ pub(crate) struct Datasets {
     total: Sums,
     /// The grants that stay when every job has ended.
     lasting: Footprint,
+    /// The kept inputs by name. No snapshot has this, so [`read`](Self::read) works it out.
+    #[serde(skip)]
+    names: OrdSet<(DatasetName, DatasetId)>,
 }
 
 /// What some datasets add up to.
@@ -117,6 +120,13 @@ impl Dataset {
         }
     }
 
+    fn kept_name(&self) -> Option<DatasetName> {
+        match &self.contents {
+            Contents::Input(input) if input.is_kept => Some(input.name),
+            _ => None,
+        }
+    }
+
     pub fn upload_mut(&mut self) -> &mut OpenUpload {
         let Contents::Uploading(upload) = &mut self.contents else { panic!("the dataset is closed") };
         Arc::make_mut(upload)
@@ -124,6 +134,20 @@ impl Dataset {
 }
 
 impl Datasets {
+    pub fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let stored = Self::deserialize(from)?;
+        let names = stored.iter().filter_map(|(id, dataset)| Some((dataset.kept_name()?, id))).collect();
+        Ok(Self { names, ..stored })
+    }
+
+    /// The kept input of this name.
+    pub fn named(&self, name: DatasetName) -> Option<(JobId, &Dataset)> {
+        match *self.names.get_next(&(name, DatasetId::Input(JobId(0))))? {
+            (found, id @ DatasetId::Input(job)) if found == name => Some((job, &self.all[&id])),
+            _ => None,
+        }
+    }
+
     pub fn get(&self, id: DatasetId) -> Option<&Dataset> {
         self.all.get(&id)
     }
@@ -170,6 +194,7 @@ impl Datasets {
         if dataset.since.is_none() {
             self.fresh.insert(id);
         }
+        self.names.extend(dataset.kept_name().map(|name| (name, id)));
         self.all.insert(id, dataset);
     }
 
@@ -180,6 +205,9 @@ impl Datasets {
             self.uploads.remove(&job);
         }
         self.fresh.remove(&id);
+        if let Some(name) = dataset.kept_name() {
+            self.names.remove(&(name, id));
+        }
         Some(dataset)
     }
 

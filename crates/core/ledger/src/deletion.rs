@@ -204,7 +204,9 @@ impl Ledger {
     }
 
     pub(crate) fn keep_only_id(&mut self, id: JobId, is_deleted: bool) {
-        self.edits.taken_up.remove(&id);
+        if self.format() < 5 || self.closed_input(id).is_none() {
+            self.edits.taken_up.remove(&id);
+        }
         if !is_deleted {
             self.undeleted.insert(id);
         }

@@ -10,7 +10,7 @@ mod snapshot;
 use std::sync::Arc;
 
 use assay_dataflow::JobId;
-use assay_protocol::{AttemptKind, OLDEST_WRITTEN_FORMAT};
+use assay_protocol::{AttemptKind, FORMATS, OLDEST_WRITTEN_FORMAT};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
@@ -61,15 +61,17 @@ pub enum Format {
     V3(Box<Tables>),
     /// That of release 0.5.0.
     V4,
+    /// That of release 0.6.0.
+    V5,
 }
 
-/// The number of a ledger's format. A new ledger that replays no log is in the one that this release writes.
+/// The number of a ledger's format. A new ledger that replays no log is in the newest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ActiveFormat(u32);
 
 impl Default for ActiveFormat {
     fn default() -> Self {
-        Self(OLDEST_WRITTEN_FORMAT)
+        Self(FORMATS.newest)
     }
 }
 
@@ -80,16 +82,18 @@ impl Format {
             2 => Some(Self::V2),
             3 => Some(Self::V3(Box::default())),
             4 => Some(Self::V4),
+            5 => Some(Self::V5),
             _ => None,
         }
     }
 
-    /// Its place among [`FORMATS`](assay_protocol::FORMATS).
+    /// Its place among [`FORMATS`].
     pub fn number(&self) -> u32 {
         match self {
             Self::V2 => 2,
             Self::V3(_) => 3,
             Self::V4 => 4,
+            Self::V5 => 5,
         }
     }
 }
@@ -123,6 +127,7 @@ impl Ledger {
             match next {
                 3 => self.migrate_to_3(),
                 4 => self.migrate_to_4(),
+                5 => self.migrate_to_5(),
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);
@@ -145,6 +150,15 @@ impl Ledger {
     fn migrate_to_4(&mut self) {
         self.ancestry = self.migrate_ancestry();
         self.derive_datasets();
+    }
+
+    /// Format 4 did not count what a kept input includes.
+    fn migrate_to_5(&mut self) {
+        let ended = self.kept_inputs().filter(|kept| !self.running.contains(&kept.job));
+        for (job, more) in Vec::from_iter(ended.map(|kept| (kept.job, Load::of_keeping(kept.input)))) {
+            self.datasets
+                .update(DatasetId::Input(job), |it| it.load = it.load.with(more, u64::saturating_add));
+        }
     }
 
     /// Works out all that earlier formats did not record of each dataset. A replica that has replayed a job's beginning, and one that
@@ -189,8 +203,6 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use assay_protocol::FORMATS;
-
     use super::*;
 
     #[test]

@@ -176,11 +176,13 @@ impl Ledger {
         self.check_quota(&dataset.owner, bytes - dataset.bytes)?;
         let own_files =
             job.acknowledge(submission, included.flat_map(|it| it.files.iter().cloned()).collect());
-        self.check_load(&dataset.owner, dataset.load, Load::of_job(&job))?;
-        let grant = self.admit(Some(dataset), self.final_demand(open, bytes, &job))?;
-
         let mut input =
             ClosedInput { includes: open.includes.clone(), ..job.own_input(own_parts, own_files) };
+        // Any job's input is kept if it fails for room.
+        let keeping = if self.format() >= 5 { Load::of_keeping(&input) } else { Load::default() };
+        self.check_load(&dataset.owner, dataset.load, Load::of_job(&job).with(keeping, u64::saturating_add))?;
+        let grant = self.admit(Some(dataset), self.final_demand(open, bytes, &job))?;
+
         job.dataset = self.same_as(&input);
         if job.dataset.is_none() && open.terms.keeps_input {
             input.is_kept = true;

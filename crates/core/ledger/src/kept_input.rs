@@ -3,7 +3,11 @@
 //! An input that was made of kept ones and more files *includes* those, and has no copy of their parts. Nothing that is
 //! included can be deleted, or expires.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{DatasetName, JobId, ProgramRef};
@@ -12,14 +16,14 @@ use assay_protocol::in_whole_blocks;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Ledger, Outcome, Refusal,
-    dataset::{Contents, DatasetId},
+    Change, Job, Ledger, Outcome, Refusal,
+    dataset::{Contents, Dataset, DatasetId},
     load::Load,
     room::Footprint,
 };
 
 /// The most inputs that one may include, directly or not.
-const INCLUDED_MAX: usize = 1024;
+pub const INCLUDED_MAX: usize = 1024;
 
 /// The input of a job that has been acknowledged. Its parts never change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +55,17 @@ pub struct KeptInput<'a> {
     pub input: &'a ClosedInput,
 }
 
+impl<'a> KeptInput<'a> {
+    fn of((job, dataset): (JobId, &'a Dataset)) -> Option<Self> {
+        match &dataset.contents {
+            Contents::Input(input) if input.is_kept => {
+                Some(Self { job, owner: &dataset.owner, bytes: dataset.bytes, input })
+            }
+            _ => None,
+        }
+    }
+}
+
 /// What the store holds for these pieces: equal ones are one object.
 pub(crate) fn distinct_bytes<'a>(pieces: impl IntoIterator<Item = &'a PieceRef>) -> u64 {
     BTreeSet::from_iter(pieces).into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
@@ -67,17 +82,17 @@ impl Ledger {
 
     /// Every kept input.
     pub fn kept_inputs(&self) -> impl Iterator<Item = KeptInput<'_>> {
-        self.datasets.inputs().filter_map(|(job, dataset)| match &dataset.contents {
-            Contents::Input(input) if input.is_kept => {
-                Some(KeptInput { job, owner: &dataset.owner, bytes: dataset.bytes, input })
-            }
-            _ => None,
-        })
+        self.datasets.inputs().filter_map(KeptInput::of)
     }
 
     /// The kept input of this name.
     pub fn kept_input(&self, name: DatasetName) -> Result<KeptInput<'_>, Refusal> {
-        self.kept_inputs().find(|kept| kept.input.name == name).ok_or(Refusal::UnknownDataset(name))
+        self.datasets.named(name).and_then(KeptInput::of).ok_or(Refusal::UnknownDataset(name))
+    }
+
+    /// The name under which the job's input was kept, if that has been deleted or has expired since.
+    pub fn deleted_dataset(&self, job: &Job) -> Option<DatasetName> {
+        job.dataset.filter(|&name| self.kept_input(name).is_err())
     }
 
     /// The inputs with these ids, which some upload or input includes.
@@ -85,10 +100,12 @@ impl Ledger {
         ids.iter().map(|&id| self.closed_input(id).expect("nothing that is included can be deleted"))
     }
 
-    /// How much longer a kept input stays, if there is a retention period and nothing pins it.
-    pub fn input_time_left(&self, job: JobId) -> Option<Duration> {
-        let period = self.period_in_force().filter(|_| !self.pinned_inputs().contains(&job))?;
-        Some(period.saturating_sub(self.age_of(DatasetId::Input(job))))
+    /// How much longer each kept input stays, if there is a retention period and nothing pins it. This visits every pin.
+    pub fn inputs_time_left(&self) -> BTreeMap<JobId, Duration> {
+        let Some(period) = self.period_in_force() else { return BTreeMap::new() };
+        self.unpinned_inputs()
+            .map(|id| (id, period.saturating_sub(self.age_of(DatasetId::Input(id)))))
+            .collect()
     }
 
     /// All the inputs that these names stand for, each after those that it includes.
@@ -122,8 +139,11 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn pinned_inputs(&self) -> BTreeSet<JobId> {
-        self.pins().map(|(pinned, _)| pinned).collect()
+    /// The kept inputs that nothing needs.
+    pub(crate) fn unpinned_inputs(&self) -> impl Iterator<Item = JobId> {
+        let mut unpinned = BTreeSet::from_iter(self.kept_inputs().map(|kept| kept.job));
+        self.pins().for_each(|(pinned, _)| _ = unpinned.remove(&pinned));
+        unpinned.into_iter()
     }
 
     pub(crate) fn delete_dataset(&mut self, name: DatasetName, changes: &mut Vec<Change>) -> Outcome {
@@ -150,6 +170,10 @@ impl Ledger {
         if self.is_unknown(job) {
             self.keep_only_id(job, true);
         }
+        if self.format() >= 5 && self.job(job).is_none() {
+            self.edits.taken_up.remove(&job);
+            self.forget_parents(job);
+        }
     }
 
     /// Frees the input of a job that has just ended, unless it is to be kept. Returns the name under which it can be read again.
@@ -168,6 +192,9 @@ impl Ledger {
         let name = input.name;
         dataset.bytes = distinct_bytes(input.parts.iter());
         dataset.load = Load::of_lists(&input.files, input.parts.len());
+        if self.format() >= 5 {
+            dataset.load = dataset.load.with(Load::of_keeping(input), u64::saturating_add);
+        }
         dataset.grant = Footprint::new(in_whole_blocks(dataset.bytes, input.parts.len() as u64), 0);
         dataset.since = None;
         self.datasets.insert(DatasetId::Input(job), dataset);

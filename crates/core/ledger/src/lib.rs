@@ -11,6 +11,7 @@
 
 mod acme;
 mod ancestry;
+mod authority;
 mod backup;
 mod clock;
 mod cold_start;
@@ -62,7 +63,7 @@ pub use format_3_pause::RetentionMark;
 pub use handover::{Handover, HandoverNote, NotedPass, NotedWait, RescueStep};
 pub use intake::Submission;
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
-pub use kept_input::{ClosedInput, KeptInput};
+pub use kept_input::{ClosedInput, INCLUDED_MAX, KeptInput};
 pub use load::{Bounds, Resource};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
 pub use order::{Action, EDITS_KEPT_MAX, Order};
@@ -87,6 +88,7 @@ use crate::{
 pub struct Ledger {
     format: format::ActiveFormat,
 
+    #[serde(deserialize_with = "dataset::Datasets::read")]
     datasets: dataset::Datasets,
     stores: room::Stores,
     /// By the name of the submitter's tokens.

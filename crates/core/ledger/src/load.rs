@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Refusal, Upload};
+use crate::{ClosedInput, Job, Ledger, Refusal, Upload};
 
 /// Something of which the grid can hold only so much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ impl Resource {
             Self::Tasks | Self::Pieces => {
                 "jobs have ended, or unfinished uploads are given up (see `assay quota list`)"
             }
-            Self::ListBytes => "jobs have ended, or results are deleted",
+            Self::ListBytes => "jobs have ended, or results or datasets are deleted",
         }
     }
 }
@@ -84,6 +84,10 @@ impl Resource {
 const TASKS_FOR_A_JOB: u64 = 100;
 /// What a file takes in a list besides its name: two numbers and a checksum.
 const FILE_BYTES: usize = 48;
+/// What a kept input counts for, however empty it is. A submitter can keep 65,000.
+const KEPT_INPUT_BYTES: usize = 4096;
+/// What it counts for each input that it includes. Listing and expiry visit all of those, and the grid can have four million.
+const INCLUDED_BYTES: usize = 128;
 
 /// An amount of each [`Resource`], in their order.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -117,6 +121,13 @@ impl Load {
 
     pub fn of_lists(files: &[InputSummary], parts: usize) -> Self {
         Self([0, 0, list_bytes(files, parts)])
+    }
+
+    /// What it takes to keep an input, besides its lists of files and parts.
+    pub fn of_keeping(input: &ClosedInput) -> Self {
+        let program =
+            input.packed_by.params.len() + input.packed_by.attachments.len() * size_of::<PieceRef>();
+        Self([0, 0, (KEPT_INPUT_BYTES + program + input.includes.len() * INCLUDED_BYTES) as u64])
     }
 
     fn fits_one_job(self) -> bool {

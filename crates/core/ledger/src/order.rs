@@ -4,7 +4,7 @@
 //! has asked another coordinator, and its user may have corrected it. So every client's command is an [`Order`], which says
 //! who sent it and how much of the ledger they had seen. The ledger then decides, at the order's place in the log:
 //!
-//! 1. An order whose token has been revoked is refused.
+//! 1. An order is refused if its token has been revoked, or may not have it done (`authority`).
 //! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
 //! 3. An order is refused if another has been about the same [`Subject`] since its sender looked, or if what its sender saw
 //!    is not in this history, as after a cold start. One that only carries an upload forward is never refused, but it counts
@@ -78,7 +78,7 @@ pub enum Action {
         seconds: Option<u64>,
         delete_older: bool,
     },
-    /// Notes that an upload is still in use.
+    /// Notes that an upload, or a kept input, is still in use.
     KeepUpload(JobId),
     /// As [`Admin::Invite`], unless the account is [an applicant's](Ledger::check_invitee).
     Invite {
@@ -220,6 +220,11 @@ impl Ledger {
         self.edits.mark()
     }
 
+    /// What became of the [request](Order::request), if a copy of it is among the latest orders.
+    pub fn outcome_of(&self, request: Hash) -> Option<&Outcome> {
+        self.edits.kept.iter().find(|edit| edit.request == request).map(|edit| &edit.outcome)
+    }
+
     /// The refusal for want of room that this action would get now. Clients that wait ask again and again, and that need not be logged.
     pub fn check_door(&self, action: &Action) -> Result<(), Refusal> {
         let may_wait = match action {
@@ -244,6 +249,9 @@ impl Ledger {
         if let Some(copy) = may_be_copies.iter().find(|edit| edit.request == request) {
             return copy.outcome.clone();
         }
+        if self.format() >= 5 && !self.permits(&token, &action) {
+            return Outcome::Refused(Refusal::NotPermitted);
+        }
         if let Err(refusal) = self.check_is_fresh(&action, is_tagged, unseen.is_some()) {
             return Outcome::Refused(refusal);
         }
@@ -263,9 +271,12 @@ impl Ledger {
             self.edits.taken_up.insert(id);
         }
         // Whoever names a dataset wants it kept, which overtakes a deletion that is still on its way.
-        let read = if let Action::Begin(_, terms) = &action { terms.datasets.clone() } else { Vec::new() };
+        let read = self.datasets_read_by(&action);
         let outcome = self.act(action, changes);
-        for name in read.into_iter().filter(|_| matches!(outcome, Outcome::Opened(_))) {
+        for name in read.into_iter().filter(|_| matches!(outcome, Outcome::Opened(_) | Outcome::Done)) {
+            if self.format() >= 5 {
+                self.edits.taken_up.extend(self.kept_input(name).map(|kept| kept.job));
+            }
             let subject = Hash::of_value("assay subject", &Subject::Dataset(name));
             self.edits.add(subject, fields, request, outcome.clone());
         }
@@ -273,16 +284,34 @@ impl Ledger {
         outcome
     }
 
+    fn datasets_read_by(&self, action: &Action) -> Vec<DatasetName> {
+        match action {
+            Action::Begin(_, terms) => terms.datasets.clone(),
+            Action::KeepUpload(id) if self.format() >= 5 => {
+                Vec::from_iter(self.closed_input(*id).map(|it| it.name))
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Whoever names an upload or a job has seen it begin. A late opening makes a new upload, and brings nothing back.
     fn is_safe_at_any_age(&self, action: &Action) -> bool {
         match action {
             Action::Abandon(id) | Action::Delete(id) | Action::Fail { job: id, .. } => {
-                !self.edits.taken_up.contains(id) && !self.is_unconfirmed(*id)
+                !self.may_be_wanted_again(*id)
             }
             Action::Open(..) | Action::Begin(..) => true,
-            Action::DeleteDataset(_) => !self.awaits_confirmation(),
+            Action::DeleteDataset(name) => {
+                let is_wanted = self.kept_input(*name).is_ok_and(|kept| self.may_be_wanted_again(kept.job));
+                !(self.awaits_confirmation() || self.format() >= 5 && is_wanted)
+            }
             _ => self.undoes_nothing(action),
         }
+    }
+
+    /// Whether somebody may have asked to keep this upload, job or input, after an order to discard it was sent.
+    fn may_be_wanted_again(&self, id: JobId) -> bool {
+        self.edits.taken_up.contains(&id) || self.is_older_than_cold_start(id)
     }
 
     /// The existing upload or job that the action's sender wants to keep.
@@ -360,7 +389,7 @@ impl Ledger {
             Action::AnnounceSource { upload, index, list } => {
                 return self.announce_source(upload, index, list);
             }
-            Action::KeepUpload(id) => return self.keep_upload(id),
+            Action::KeepUpload(id) => return self.keep_input(id),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),

@@ -120,6 +120,8 @@ pub enum Trouble {
     LostWhileRunning(Vec<JobId>),
     /// Too few others reach this notary, and are reached by it, for it to be on a side that can save.
     Unreached(NodeId),
+    /// No copy is left of some part of the inputs that were uploaded for these jobs. Format 4 tells that as [`Lost`](Self::Lost).
+    LostInput(Vec<JobId>),
 }
 
 impl Trouble {

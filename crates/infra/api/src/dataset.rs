@@ -6,7 +6,7 @@ use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::JobInput;
+use crate::{Ancestor, JobInput};
 
 /// How the message of a 409 begins if the store would lack room for an upload even after every running job.
 pub const NO_ROOM: &str = "the store is too full";
@@ -35,6 +35,17 @@ pub struct Dataset {
     pub includes: Vec<DatasetName>,
     /// When the retention period will delete it unless it is used, in Unix time.
     pub expires_at: Option<u64>,
+    /// The notaries say that no copy is left of some part of it. A backup may bring that back.
+    #[serde(default)]
+    pub data_lost: bool,
+}
+
+impl Dataset {
+    /// Fails unless this is enough of an id to delete a dataset by. Fewer digits may fit one by accident.
+    pub fn check_digits_to_delete(id: &str) -> Result<(), crate::Problem> {
+        let why = "to delete a dataset, give at least 8 digits of its id; see `assay dataset list`";
+        if id.len() >= 8 { Ok(()) } else { Err(crate::Cause::Invalid.because(why)) }
+    }
 }
 
 /// A dataset, and what it holds.
@@ -52,6 +63,9 @@ pub struct DatasetContents {
     /// The programs that packed them. A job may have to run an earlier version, to read what an earlier release packed.
     #[schema(value_type = Vec<Object>)]
     pub packed_by: Vec<ProgramRef>,
+    /// The jobs whose results it was made of, with their ancestors. The grid may have forgotten their statuses.
+    #[serde(default)]
+    pub ancestors: Vec<Ancestor>,
 }
 
 /// How the store's room is used, in bytes of one copy.

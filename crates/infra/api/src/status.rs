@@ -35,6 +35,9 @@ pub struct JobStatus {
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub dataset: Option<assay_dataflow::DatasetName>,
+    /// That dataset has been deleted, or has expired.
+    #[serde(default)]
+    pub dataset_deleted: bool,
     /// The name of the program that it runs.
     pub program: String,
     /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
@@ -155,7 +158,7 @@ pub struct StageStatus {
 /// What is happening in a job now. These figures rise and fall.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
-    /// The notaries say that no copy is left of some file of this job's input or result. A backup may bring it back.
+    /// The notaries say that no copy is left of some file of this job's result, or while it runs, of its input. A backup may bring it back.
     #[serde(default)]
     pub data_lost: bool,
     /// The names of the roster's notaries that are offline or not ready. It is empty once the job has ended.

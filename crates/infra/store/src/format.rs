@@ -66,7 +66,11 @@ impl Store {
 
     /// Each step must be safe to interrupt and to repeat, and reads must work at any point of it.
     async fn migrate_one_step(&self, format: u32) -> Result<(), Error> {
-        Err(Error::Unavailable(format!("this release has no migration to format {format}")))
+        match format {
+            // It changed only the ledger.
+            5 => Ok(()),
+            _ => Err(Error::Unavailable(format!("this release has no migration to format {format}"))),
+        }
     }
 
     async fn write_stamp(&self, format: u32) -> Result<(), Error> {

@@ -33,6 +33,8 @@ pub struct ShareHealth {
     pub missing_bytes: u64,
     /// For each job, how many objects of its input or result no notary has any more.
     pub lost: BTreeMap<JobId, u64>,
+    /// How many of those objects are input, for each job that has lost any.
+    pub lost_input: BTreeMap<JobId, u64>,
     /// Those of these jobs that were running. If they are finalized after all, they have lost nothing.
     pub lost_while_running: BTreeSet<JobId>,
     /// Why the last round of repair did not finish.

@@ -82,6 +82,7 @@ impl Store {
         }
         let earlier = std::mem::take(&mut repair_state.health);
         let (mut lost, mut lost_while_running) = (survey.lost.clone(), survey.lost_while_running.clone());
+        let mut lost_input = survey.lost_input.clone();
         let is_whole = survey.failure.is_none();
         if is_whole {
             (repair_state.reports_examined, repair_state.has_seen_all) = (reports, true);
@@ -100,6 +101,7 @@ impl Store {
                 Some(Some(Needed::Nothing) | None) => false,
             };
             lost_while_running.extend(earlier.lost_while_running.iter().copied().filter(is_needed));
+            lost_input.extend(earlier.lost_input.into_iter().filter(|(job, _)| is_needed(job)));
             lost.extend(earlier.lost.into_iter().filter(|(job, _)| is_needed(job)));
         }
         repair_state.health = ShareHealth {
@@ -110,6 +112,7 @@ impl Store {
             missing_objects: survey.missing.len() as u64,
             missing_bytes: survey.missing.values().sum(),
             lost,
+            lost_input,
             lost_while_running,
             obstacle: survey.failure.clone(),
         };

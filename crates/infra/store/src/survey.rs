@@ -41,7 +41,9 @@ pub(crate) struct Survey {
     pub missing: Objects,
     /// For each job, how many objects the ledger relies on that no notary has a good copy of.
     pub lost: BTreeMap<JobId, u64>,
-    /// Those of them that were running.
+    /// How many of those objects are input, for each job that has lost any.
+    pub lost_input: BTreeMap<JobId, u64>,
+    /// Those of the jobs that were running.
     pub lost_while_running: BTreeSet<JobId>,
     /// A silent notary may hold objects of an unfinished job that nobody else knows of.
     pub may_have_missed_objects: bool,
@@ -97,7 +99,8 @@ impl Store {
             for ((job, needed, objects), answer) in lost.into_iter().zip(answers) {
                 match answer {
                     Ok(now) if now == needed => {
-                        survey.lost.insert(job, objects);
+                        survey.lost.insert(job, objects.values().sum());
+                        survey.lost_input.extend(objects.get(&Kind::Input).map(|&parts| (job, parts)));
                         survey.lost_while_running.extend((now == Needed::Everything).then_some(job));
                     }
                     Ok(now) => {
@@ -196,7 +199,7 @@ impl Store {
         survey: &mut Survey,
         jobs: Vec<(JobId, Needed, Option<Check>)>,
         ledger: &dyn LedgerQueries,
-    ) -> Vec<(JobId, Needed, u64)> {
+    ) -> Vec<(JobId, Needed, BTreeMap<Kind, u64>)> {
         let placement = self.placement_digest();
         let note_whole = |check: Option<Check>, objects: usize| {
             if let Some(check) = check.filter(|_| placement == self.placement_digest()) {
@@ -213,7 +216,9 @@ impl Store {
                 }
                 Ok(Required::AllHere { of }) => note_whole(check, of),
                 // Every notary has answered, and none has a good copy of the listing. The files are no use without it.
-                Err(Error::Missing(_) | Error::Corrupt(_)) => lost.push((job, needed, 1)),
+                Err(Error::Missing(_) | Error::Corrupt(_)) => {
+                    lost.push((job, needed, [(Kind::Result, 1)].into()))
+                }
                 Err(error) => survey.fail(error),
             }
         }
@@ -247,7 +252,8 @@ impl Store {
                 Ok(ours)
             };
             let Some(ours) = survey.unless_failed(ours.await) else { continue };
-            let (mut lost_objects, has_heard_all) = (0, lists.len() == self.peers.len() && !is_outdated);
+            let (mut lost_objects, has_heard_all) =
+                (BTreeMap::new(), lists.len() == self.peers.len() && !is_outdated);
             let mut copies = BTreeMap::<_, usize>::new();
             for (key, bytes) in lists.into_iter().flatten().filter(|(key, _)| !ours.contains_key(key)) {
                 *copies.entry((key, bytes)).or_default() += 1;
@@ -265,12 +271,12 @@ impl Store {
                 let copies = copies.get(&(key, bytes)).copied().unwrap_or(0);
                 let is_owed = (1..self.quorum()).contains(&copies) && self.stands_in(key, &passed_over);
                 if copies == 0 && has_heard_all {
-                    lost_objects += 1;
+                    *lost_objects.entry(key.kind).or_default() += 1;
                 } else if is_owed || self.should_hold(key) {
                     survey.missing.insert(key, bytes);
                 }
             }
-            if lost_objects > 0 {
+            if !lost_objects.is_empty() {
                 lost.push((job, needed, lost_objects));
             } else if has_heard_all && survey.missing.len() == missing_before {
                 note_whole(check, objects);

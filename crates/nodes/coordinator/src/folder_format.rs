@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use assay_commitment::NodeId;
-use assay_ledger::Ledger;
+use assay_ledger::{Command, Format, Ledger};
 use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
 use crate::{Config, params::LEDGER_POLL, shared::Shared};
@@ -85,10 +85,16 @@ pub(crate) async fn follow_ledger(shared: Arc<Shared>, mut stamped: u32) {
     }
 }
 
+/// The migration that needs no operator: from a format that is only replayed, or to the one in which the grid was created.
+pub(crate) fn due_migration(config: &Config, ledger: &Ledger) -> Option<Command> {
+    let first = config.first_format.filter(|&first| first > ledger.format()).and_then(Format::numbered);
+    first.map(Command::Activate).or_else(|| ledger.overdue_migration())
+}
+
 /// Any command would migrate a ledger of format 2. An idle grid should not have to wait for one.
 async fn migrate_old_ledger(shared: &Shared) {
     loop {
-        match shared.replica.read(|ledger| Ledger::overdue_migration(ledger)).await {
+        match shared.replica.read(|ledger| due_migration(&shared.config, ledger)).await {
             Ok(None) => return,
             Ok(Some(migration)) => drop(shared.replica.propose(migration).await),
             Err(_) => {}

@@ -17,6 +17,7 @@ mod grid;
 mod intake;
 mod jobs;
 mod keys;
+mod lists;
 mod lookup;
 mod order;
 mod public;
@@ -261,6 +262,7 @@ fn refused(refusal: Refusal) -> Problem {
         UnknownDataset(_) => Cause::NotFound.because(refusal),
         NoRoom { .. } | DatasetInUse(_) | DatasetIncluded(_) => Cause::Conflict.because(refusal),
         RoomTaken { .. } => Cause::Full.because(refusal),
+        NotPermitted => Cause::Forbidden.because(refusal),
         TokenRevoked => Cause::Unauthorized.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),

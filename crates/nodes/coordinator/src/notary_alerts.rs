@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Mutex, time::Instant};
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::Ledger;
-use assay_protocol::Trouble;
+use assay_protocol::{Fate, Trouble};
 
 use crate::params::ALERT_LIFETIME;
 
@@ -17,6 +17,7 @@ use crate::params::ALERT_LIFETIME;
 pub(crate) struct NotaryAlerts {
     lost: Mutex<BTreeMap<JobId, Instant>>,
     lost_while_running: Mutex<BTreeMap<JobId, Instant>>,
+    lost_input: Mutex<BTreeMap<JobId, Instant>>,
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
     forgotten: Mutex<BTreeMap<JobId, Instant>>,
     unreached: Mutex<BTreeMap<NodeId, Instant>>,
@@ -32,6 +33,9 @@ impl NotaryAlerts {
             Trouble::LostWhileRunning(jobs) => {
                 self.lost_while_running.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now)))
             }
+            Trouble::LostInput(jobs) => {
+                self.lost_input.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now)))
+            }
             Trouble::NotReady { notary, why } => {
                 _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
             }
@@ -44,10 +48,16 @@ impl NotaryAlerts {
 
     /// A job is finalized only with all its files, so an alert from the time when it was running says nothing of its result.
     pub fn has_lost_data(&self, job: JobId, is_finalized: bool) -> bool {
-        let is_in = |alerts: &Mutex<BTreeMap<_, Instant>>| {
-            alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
-        };
-        is_in(&self.lost) || !is_finalized && is_in(&self.lost_while_running)
+        is_in(&self.lost, job) || !is_finalized && is_in(&self.lost_while_running, job)
+    }
+
+    /// Whether a part is lost of the input that was uploaded for this job, or of one that it includes.
+    pub fn has_lost_input(&self, ledger: &Ledger, job: JobId) -> bool {
+        // An alert of format 4 does not say what is lost. Where there is no result, it can only be the input.
+        let has_only_input = |id| ledger.format() < 5 && !matches!(ledger.fate(id), Fate::Finalized(_));
+        let is_lost =
+            |&id: &JobId| is_in(&self.lost_input, id) || is_in(&self.lost, id) && has_only_input(id);
+        ledger.closed_input(job).is_some_and(|input| input.includes.iter().chain([&job]).any(is_lost))
     }
 
     /// Some of the jobs of which notaries have files, and this ledger knows nothing.
@@ -79,6 +89,10 @@ impl NotaryAlerts {
             .0
             .clone()
     }
+}
+
+fn is_in(alerts: &Mutex<BTreeMap<JobId, Instant>>, job: JobId) -> bool {
+    alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
 }
 
 #[cfg(test)]

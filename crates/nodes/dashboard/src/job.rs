@@ -125,7 +125,7 @@ impl JobView {
             root,
             failure,
             deleted: job.is_deleted,
-            dataset: job.dataset,
+            dataset: job.dataset.filter(|_| ledger.deleted_dataset(job).is_none()),
             input_files: job.input_files,
             input_bytes: job.input_file_bytes,
             progress: job.progress,

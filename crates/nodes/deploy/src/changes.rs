@@ -196,8 +196,8 @@ impl Grid {
         }
         ensure!(
             cluster.store.is_none_or(|store| store.lost_jobs == 0),
-            "DATA IS LOST, and the drained disks may hold what is left of it: `assay job list` shows the jobs. Restore \
-             or delete them first"
+            "DATA IS LOST, and the drained disks may hold what is left of it: `assay job list` and `assay dataset list` \
+             show which. Restore or delete them first"
         );
         ensure!(
             cluster.store.is_some_and(|store| store.all_copies),

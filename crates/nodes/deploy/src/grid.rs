@@ -109,7 +109,7 @@ impl Grid {
             new_tally_secrets: Vec::new(),
             retired_root_tokens: Vec::new(),
             revision_ids: Vec::new(),
-            first_format: Some(assay_protocol::OLDEST_WRITTEN_FORMAT),
+            first_format: Some(assay_protocol::FORMATS.newest),
             store_moves: None,
             member_ids_used: None,
             worker_port: None,

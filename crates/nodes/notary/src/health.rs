@@ -50,6 +50,25 @@ impl Notary {
         Health { not_ready, store, revision: self.revision, revision_id: self.revision_id }
     }
 
+    /// The alerts for what has no copy left. A coordinator of format 4 cannot be told that a loss is only of input.
+    fn losses(&self) -> Vec<Trouble> {
+        let ShareHealth { lost, mut lost_input, lost_while_running, .. } = self.share_health();
+        if self.store.format() < 5 {
+            lost_input.clear();
+        }
+        let not_only_input = lost.keys().filter(|job| lost_input.get(job) != lost.get(job));
+        let (running, ended) = not_only_input.partition(|job| lost_while_running.contains(job));
+        let alerts = |jobs: Vec<_>, alert: fn(Vec<_>) -> Trouble| {
+            Vec::from_iter(jobs.chunks(Trouble::JOBS_MAX).map(|jobs| alert(jobs.into())))
+        };
+        [
+            alerts(ended, Trouble::Lost),
+            alerts(running, Trouble::LostWhileRunning),
+            alerts(lost_input.into_keys().collect(), Trouble::LostInput),
+        ]
+        .concat()
+    }
+
     /// What a store lacks is no loss if the grid has left that store, which only a coordinator can tell.
     fn share_health(&self) -> ShareHealth {
         let mut share = self.store.health();
@@ -72,16 +91,9 @@ impl Notary {
                 next_repeat = Instant::now() + Trouble::TOLD_EVERY;
                 let readiness =
                     (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
-                let share = self.share_health();
-                let (running, ended): (Vec<_>, Vec<_>) =
-                    share.lost.keys().partition(|job| share.lost_while_running.contains(job));
-                let losses = ended.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
-                let losses = losses.chain(
-                    running.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::LostWhileRunning(jobs.into())),
-                );
                 let reports: Vec<_> = readiness
                     .into_iter()
-                    .chain(losses)
+                    .chain(self.losses())
                     .chain(self.forgotten.report())
                     .chain(self.store.is_unreached().then(|| Trouble::Unreached(self.key.id())))
                     .map(Ask::Note)

@@ -61,6 +61,10 @@ impl NotaryNode {
             store.note_refilling();
         }
         store.check_format().await.context("cannot use the store")?;
+        // A new store is stamped with an earlier format, in which it could not be backed up.
+        if let Some(first) = config.first_format.filter(|&first| first > store.format()) {
+            store.migrate(first).await.context("cannot use the store")?;
+        }
         let taken_in = incoming::take_in(&store, &config).await?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);

@@ -38,11 +38,15 @@ enum Versioned {
     V2(Box<EarlierLedger>),
     V3(Box<Tables>, Box<EarlierLedger>),
     V4(Box<Ledger>),
+    V5(Box<Ledger>),
 }
 
 impl Serialize for Snapshot {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_newtype_variant("Versioned", 2, "V4", &self.0)
+        match self.0.format() {
+            ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
+            5.. => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
+        }
     }
 }
 
@@ -51,7 +55,7 @@ impl From<Versioned> for Snapshot {
         Self(match snapshot {
             Versioned::V2(ledger) => ledger.with(Tables::default(), 2),
             Versioned::V3(tables, ledger) => ledger.with(*tables, 3),
-            Versioned::V4(ledger) => *ledger,
+            Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
         })
     }
 }

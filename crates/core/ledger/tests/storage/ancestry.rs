@@ -115,3 +115,61 @@ fn jobs_from_before_an_upgrade_pass_on_their_ancestors_and_keep_their_receipts()
     assert_eq!(grid.generations(4), [(3, 1), (2, 2), (1, 3)]);
     assert!(grid.ledger.ancestors(JobId(4)).iter().map(|it| it.has_lost_inputs).eq([false, true, false]));
 }
+
+#[test]
+fn a_dataset_passes_on_its_parents_after_all_their_statuses_are_forgotten() {
+    let (mut grid, each) = Grid::audited();
+    grid.run(1, 0);
+    grid.begin(2, assay_ledger::Terms { keeps_input: true, ..Default::default() });
+    grid.run_reading(2, &[1], &[]);
+    let kept = grid.ledger.closed_input(JobId(2)).unwrap().clone();
+    let mut others = 10..;
+    let mut forget = |grid: &mut Grid, jobs: &[u64]| {
+        jobs.iter().for_each(|&job| assert_eq!(grid.apply(Command::Delete(JobId(job))), Outcome::Done));
+        others.by_ref().take(STATUSES_KEPT_MAX).for_each(|job| grid.cancel(job));
+        grid.ledger.recorded_sources(&kept.files).len()
+    };
+    assert_eq!(forget(&mut grid, &[1, 2]), 1);
+
+    grid.run_reading(3, &[1], &[]);
+    assert_eq!(grid.ledger.parents(JobId(3)), [(JobId(1), Some(Hash([7; 32])))].into());
+    assert_eq!(grid.risk_of(3), 2.0 * each);
+
+    assert_eq!(forget(&mut grid, &[3]), 1);
+    assert_eq!(grid.order(Action::DeleteDataset(kept.name)), Outcome::Done);
+    assert_eq!(grid.ledger.recorded_sources(&kept.files), []);
+}
+
+#[test]
+fn a_parent_that_ran_during_its_childs_upload_is_known_from_format_5_on() {
+    for (mut grid, root) in [(Grid::new(), Some(Hash([7; 32]))), (Grid::in_format_4(), None)] {
+        let plain = grid.pipeline.clone();
+        let stage = plain.stages[0].clone();
+        let mappers =
+            Stage { tasks: 1000, extras: vec![], proof_method: ProofMethod::NextSeal, ..stage.clone() };
+        let reducers =
+            Stage { name: "next".into(), edge: Edge::AllToAll, proof_method: ProofMethod::Seal, ..stage };
+        grid.pipeline.stages = vec![mappers, reducers];
+        grid.open(1);
+        let extension = assay_ledger::Extension {
+            upload: JobId(1),
+            pipeline: grid.pipeline.clone(),
+            audits: AuditPolicy::Weighted,
+            parts: Vec::new(),
+            split_bytes: 1,
+            expected_bytes: 1,
+            at: 0,
+        };
+        assert_eq!(grid.apply(Command::Extend(extension.into())), Outcome::Done);
+        let shuffled = std::mem::replace(&mut grid.pipeline, plain);
+        grid.run(2, 0);
+
+        let file =
+            InputSummary { name: format!("job:{}/file", JobId(2)), bytes: 1, records: 1, sha256: None };
+        let bare = Submission::bare(JobId(1), shuffled, Vec::new(), AuditPolicy::Weighted);
+        let submission = Submission { inputs: vec![file], ..bare };
+        assert_eq!(grid.ledger.overlooked_parent(&submission).is_some(), root.is_none());
+        assert_eq!(grid.apply(Command::Submit(submission.into())), Outcome::Done);
+        assert_eq!(grid.ledger.parents(JobId(1)), [(JobId(2), root)].into());
+    }
+}

@@ -11,7 +11,7 @@ impl Grid {
         assert_eq!(self.apply(Command::ColdStart { term }), Outcome::Done);
     }
 
-    fn order_without_tag(&mut self, action: Action) -> Outcome {
+    pub fn order_without_tag(&mut self, action: Action) -> Outcome {
         let Command::Order(order) = self.draft(action) else { unreachable!() };
         self.apply(Command::Order(Box::new(Order { is_tagged: false, ..*order })))
     }
@@ -73,8 +73,33 @@ fn an_order_that_took_effect_before_a_cold_start_is_not_called_void() {
 }
 
 #[test]
-fn an_order_of_unknown_age_destroys_only_what_is_newer_than_an_unconfirmed_cold_start() {
+fn an_order_of_unknown_age_destroys_nothing_older_than_a_cold_start_even_after_the_confirmation() {
     let mut grid = Grid::new();
+    grid.run(1, 0);
+    grid.open(2);
+    let older = grid.keep(5, &[], &[1]);
+    grid.start_cold(7);
+    for _ in 0..2 {
+        for action in [
+            Action::Delete(JobId(1)),
+            Action::Abandon(JobId(2)),
+            Action::DeleteForgotten(JobId(3)),
+            Action::DeleteDataset(older),
+        ] {
+            assert_eq!(grid.order_without_tag(action), Outcome::Refused(Refusal::Untagged));
+        }
+        assert_eq!(grid.order(CONFIRM), Outcome::Done);
+    }
+    let newer = grid.keep(4, &[], &[1]);
+    for action in [Action::Delete(JobId(4)), Action::DeleteDataset(newer)] {
+        assert_eq!(grid.order_without_tag(action), Outcome::Done);
+    }
+    assert_eq!(grid.order(Action::Delete(JobId(1))), Outcome::Done);
+}
+
+#[test]
+fn in_format_4_an_order_of_unknown_age_destroys_only_what_is_newer_than_an_unconfirmed_cold_start() {
+    let mut grid = Grid::in_format_4();
     grid.run(1, 0);
     grid.open(2);
     grid.start_cold(7);

@@ -9,7 +9,7 @@ use super::*;
 
 impl Grid {
     /// Runs a job on these datasets and one part of its own, and keeps its input.
-    fn keep(&mut self, job: u64, datasets: &[DatasetName], parts: &[u8]) -> DatasetName {
+    pub fn keep(&mut self, job: u64, datasets: &[DatasetName], parts: &[u8]) -> DatasetName {
         let terms = Terms { keeps_input: true, datasets: datasets.into(), ..Terms::default() };
         assert_eq!(self.begin(job, terms), Outcome::Opened(JobId(job)));
         let parts: Vec<_> = parts.iter().map(|&name| piece(name, 100)).collect();
@@ -95,4 +95,55 @@ fn a_dataset_expires_by_its_last_use_but_not_after_a_cold_start() {
     assert_eq!(grid.order(confirm(false)), Outcome::Refused(Refusal::ResultsOlder { results: 1 }));
     grid.order(confirm(true));
     assert_eq!(pass(&mut grid, 0), 0);
+}
+
+#[test]
+fn a_deletion_of_unknown_age_spares_a_dataset_that_has_been_read() {
+    let mut grid = Grid::new();
+    let name = grid.keep(1, &[], &[1]);
+    grid.order(Action::Begin(
+        grid.upload(2, "2", 0).into(),
+        Terms { datasets: vec![name], ..Terms::default() },
+    ));
+    grid.apply(Command::Abandon(JobId(2)));
+    assert_eq!(grid.order_without_tag(Action::DeleteDataset(name)), Outcome::Refused(Refusal::Untagged));
+}
+
+#[test]
+fn a_dataset_that_is_noted_as_in_use_begins_its_period_afresh() {
+    let mut grid = Grid::new();
+    grid.keep_results(10 * DAY);
+    grid.keep(1, &[], &[1]);
+    for _ in 0..3 {
+        grid.let_pass(9 * DAY);
+        assert_eq!(grid.order(Action::KeepUpload(JobId(1))), Outcome::Done);
+    }
+}
+
+#[test]
+fn a_running_jobs_input_does_not_expire_although_another_job_has_read_it() {
+    let mut grid = Grid::new();
+    grid.keep_results(DAY);
+    grid.begin(1, Terms { keeps_input: true, ..Terms::default() });
+    grid.submit(1, &[piece(1, 100)]);
+    let name = grid.ledger.job(JobId(1)).unwrap().dataset.unwrap();
+    grid.keep(2, &[name], &[1]);
+    grid.let_pass(9 * DAY);
+    grid.stop(1);
+    grid.let_pass(DAY / 2);
+    assert!(grid.ledger.kept_input(name).is_ok());
+}
+
+#[test]
+fn datasets_count_against_their_owners_share_of_the_ledger_with_all_that_they_include() {
+    let mut grid = Grid::new();
+    let empty: Vec<_> = (0..1000).map(|job| grid.keep(job, &[], &[])).collect();
+    let cohort = grid.keep(1000, &empty, &[]);
+    let refusal = (1001..4000).find_map(|job| {
+        grid.begin(job, Terms { keeps_input: true, datasets: vec![cohort], ..Terms::default() });
+        let outcome = grid.submit(job, &[piece(1, 1)]);
+        grid.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+        (outcome != Outcome::Done).then_some(outcome)
+    });
+    assert!(matches!(refusal, Some(Outcome::Refused(Refusal::SubmitterFull { .. }))), "{refusal:?}");
 }

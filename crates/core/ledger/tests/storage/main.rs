@@ -2,6 +2,7 @@
 
 mod ages;
 mod ancestry;
+mod authority;
 mod cold_starts;
 mod datasets;
 mod loads;
@@ -65,6 +66,13 @@ impl Grid {
             scope: Scope::Submit,
             root: Hash([2; 32]),
         }));
+        grid
+    }
+
+    /// One whose ledger is that of release 0.5.0.
+    fn in_format_4() -> Self {
+        let mut grid = Self { ledger: Ledger::at_start_of_log(), ..Self::new() };
+        grid.apply(Command::Activate(assay_ledger::Format::V4));
         grid
     }
 

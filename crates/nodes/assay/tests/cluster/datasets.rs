@@ -91,3 +91,40 @@ fn a_dataset_outlives_its_result_and_each_disk_in_turn_and_goes_when_it_is_delet
     assert!(refusal(&cluster, &format!("job submit dataset:{dataset}")).contains("no dataset"));
     fetch(&cluster, second.id);
 }
+
+#[test]
+fn a_dataset_is_deleted_only_by_eight_digits_and_is_then_not_said_to_be_kept() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 4));
+    let words = format!("--keep-input --key march {}", reads.file.display());
+    let job = run(&cluster, &words);
+    let dataset = job.dataset.unwrap().to_string();
+    let status = || cluster.command(["job", "status", &job.id.to_string()]).succeed().unwrap();
+    assert!(refusal(&cluster, &format!("dataset delete {}", &dataset[..7])).contains("8 digits"));
+    assert!(status().contains(&dataset));
+
+    cluster.command(["dataset", "delete", &dataset[..8]]).succeed().unwrap();
+    assert!(cluster.status(job.id).unwrap().dataset_deleted && !status().contains(&dataset));
+    assert!(refusal(&cluster, &format!("job submit {words}")).contains("has been deleted"));
+}
+
+#[test]
+fn a_lost_part_marks_the_datasets_that_have_it_and_no_result() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let reads = [Reads::new("100K", 5), Reads::new("100K", 6)];
+    let [old, new] = reads.each_ref().map(|reads| reads.file.display());
+    let first = run(&cluster, &format!("--keep-input {old}"));
+    let both = run(&cluster, &format!("--keep-input dataset:{} {new}", first.dataset.unwrap()));
+    let sound = run(&cluster, &format!("--keep-input {new}"));
+    cluster.kill("notary-0");
+    fs::remove_dir_all(cluster.node("notary-0").unwrap().dir.join(format!("store/{}/input", first.id)))
+        .unwrap();
+    cluster.restart("notary-0").unwrap();
+
+    let alarm = || Ok(Some(cluster.command(["dataset", "list"]).succeed()?).filter(|it| it.contains("LOST")));
+    let list = until("the alarm", TIMEOUT, alarm).unwrap();
+    for (job, is_lost) in [(first, true), (both, true), (sound, false)] {
+        let row = list.lines().find(|row| row.contains(&job.id.to_string())).unwrap();
+        assert_eq!(row.contains("DATA IS LOST"), is_lost, "{list}");
+        assert!(!cluster.status(job.id).unwrap().activity.data_lost);
+    }
+}

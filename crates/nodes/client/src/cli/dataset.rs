@@ -18,7 +18,7 @@ pub enum Command {
     List,
     /// Delete a kept input. The results that were computed from it stay
     Delete {
-        /// Its id, or the start of that
+        /// Its id, or at least the first 8 digits of that
         id: String,
     },
 }
@@ -60,7 +60,9 @@ impl Command {
                 )
             }
             Self::Delete { id } => {
-                let id = client.dataset(id.strip_prefix(SCHEME).unwrap_or(&id)).await?.dataset.id;
+                let prefix = id.strip_prefix(SCHEME).unwrap_or(&id);
+                Dataset::check_digits_to_delete(prefix).map_err(crate::Error::from)?;
+                let id = client.dataset(prefix).await?.dataset.id;
                 client.delete_dataset(id).await?;
                 output.print(&json!({ "id": id }), format!("Dataset {id} is deleted."))
             }
@@ -68,8 +70,9 @@ impl Command {
     }
 }
 
-fn row(Dataset { id, bytes, owner, job, input, .. }: &Dataset) -> String {
-    format!("{id}\t{}\t{owner}\t{job}\t{}", DecimalBytes(*bytes), show::input(input))
+fn row(Dataset { id, bytes, owner, job, input, data_lost, .. }: &Dataset) -> String {
+    let alarm = if *data_lost { " (DATA IS LOST)" } else { "" };
+    format!("{id}\t{}\t{owner}\t{job}\t{}{alarm}", DecimalBytes(*bytes), show::input(input))
 }
 
 /// The ID of `dataset:ID`.

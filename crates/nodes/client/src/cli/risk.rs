@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use assay_api::{Ancestor, RemainingRisk};
+use assay_api::{Ancestor, Cause, RemainingRisk};
 use assay_dataflow::{JobId, ProofTerms, Risk, Seals};
 use assay_sandbox::UserPipeline;
 
 use super::{UsageError, output::count};
-use crate::Client;
+use crate::{Client, Error};
 
 /// How many ancestors are named in text. JSON has them all.
 const ANCESTORS_SHOWN_MAX: usize = 10;
@@ -53,16 +53,24 @@ impl RiskArgs {
 pub(super) struct Inherited(BTreeMap<JobId, Option<ProofTerms>>);
 
 impl Inherited {
+    /// `recorded` are the ancestors that the job's datasets name.
     pub async fn ask(
         client: &Client,
         mut names: Vec<String>,
+        recorded: Vec<&Ancestor>,
         user: Option<&UserPipeline>,
     ) -> anyhow::Result<Self> {
         names.extend(user.iter().flat_map(|user| &user.program_files).map(|file| file.name.clone()));
         let parents: BTreeSet<_> = names.iter().filter_map(|name| JobId::of_result_file(name)).collect();
-        let mut proofs = BTreeMap::new();
+        let mut proofs = BTreeMap::from_iter(recorded.into_iter().map(|it| (it.job, it.proof.clone())));
         for parent in parents {
-            let explanation = client.explain(parent).await?;
+            let explanation = match client.explain(parent).await {
+                Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
+                    proofs.entry(parent).or_insert(None);
+                    continue;
+                }
+                found => found?,
+            };
             proofs.extend(explanation.ancestors.into_iter().map(|ancestor| (ancestor.job, ancestor.proof)));
             proofs.insert(parent, Some(explanation.proof));
         }

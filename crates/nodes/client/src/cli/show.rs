@@ -48,6 +48,9 @@ pub fn headline(status: &JobStatus) -> String {
                 status.activity.expires_at.map(|due| format!(" Its result is kept until {}.", time(due)));
             format!("Job {id} is finalized.{}\nroot {root}", expiry.unwrap_or_default())
         }
+        (_, Some(why)) if status.dataset_deleted => {
+            format!("Job {id} {}\nIts dataset has since been deleted, or has expired.", failure(why))
+        }
         (_, Some(why)) => format!("Job {id} {}", failure(why)),
         _ => {
             let state = format!(
@@ -135,7 +138,7 @@ pub fn status(status: &JobStatus) -> String {
         program(&status.program, &status.params),
         input(&status.input)
     );
-    if let Some(dataset) = status.dataset {
+    if let Some(dataset) = status.dataset.filter(|_| !status.dataset_deleted) {
         about += &format!("\nkept as\tdataset:{dataset}");
     }
     if !status.parents.is_empty() {
@@ -308,7 +311,7 @@ fn store_health(
     if lost_jobs > 0 {
         let jobs = count(lost_jobs, "job");
         lines += &format!(
-            "DATA IS LOST: no copy is left of some files of {jobs}. `assay job list` shows which.\n"
+            "DATA IS LOST: no copy is left of some files of {jobs}. `assay job list` and `assay dataset list` show which.\n"
         );
     }
     if all_copies {

@@ -130,7 +130,8 @@ impl Submit {
         let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
-        let inherited = Inherited::ask(&client, given.all_names(&input), user.as_ref()).await?;
+        let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();
+        let inherited = Inherited::ask(&client, given.all_names(&input), recorded, user.as_ref()).await?;
         let user = user.map(|user| self.risk_args.allow_for(&inherited, user)).transpose()?;
         let inherited = inherited.quote(user.as_ref().map(|user| user.draft.proof_terms()));
         let plan: Box<dyn JobPlanner> = match user {

@@ -16,8 +16,8 @@ use axum::{
     http::{HeaderMap, header::AUTHORIZATION, request::Parts},
 };
 
-use super::invalid;
-use crate::{params::DIAGNOSIS_TIMEOUT, rotation, shared::Shared};
+use super::{invalid, unproposed};
+use crate::{folder_format::due_migration, params::DIAGNOSIS_TIMEOUT, rotation, shared::Shared};
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
@@ -103,7 +103,13 @@ impl FromRequestParts<Arc<Shared>> for Operator {
 
 /// The ledger, with every command that any coordinator has acknowledged so far.
 pub async fn read(shared: &Shared) -> Result<Ledger, Problem> {
-    shared.replica.read(|ledger| Ledger::clone(ledger)).await.map_err(|why| Cause::Unavailable.because(why))
+    loop {
+        let ledger = shared.replica.read(|ledger| Ledger::clone(ledger)).await;
+        let ledger = ledger.map_err(|why| Cause::Unavailable.because(why))?;
+        // A new grid's log begins in an earlier format, whose rules no request should meet.
+        let Some(migration) = due_migration(&shared.config, &ledger) else { return Ok(ledger) };
+        shared.replica.propose(migration).await.map_err(unproposed)?;
+    }
 }
 
 async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Result<Ledger, Problem> {

@@ -1,5 +1,7 @@
 //! Letting a dataset's owner read its parts back, for a pipeline that must cut them again.
 
+use std::time::Duration;
+
 use assay_api::{Admission, Cause};
 use assay_ledger::{Action, UPLOAD_NOTE_PERIOD};
 use assay_protocol::Access;
@@ -17,7 +19,9 @@ pub async fn issue(State(shared): Api, submitter: Submitter, Path(id): Path<Stri
     let (ledger, job) = (&submitter.ledger, find_own(&submitter, &id)?.job);
     // A dataset that is read is in use, so its retention period begins again. Clients ask every few seconds.
     let age = ledger.upload_age(job);
-    if ledger.input_time_left(job).is_some_and(|left| age > left / 100) || age >= UPLOAD_NOTE_PERIOD {
+    if ledger.retention().is_some_and(|period| age > Duration::from_secs(period.seconds) / 100)
+        || age >= UPLOAD_NOTE_PERIOD
+    {
         match submitter.order(&shared, Action::KeepUpload(job)).await {
             // Format 4 takes such a note only for an open upload.
             Err(problem) if problem.cause == Cause::NotFound => {}

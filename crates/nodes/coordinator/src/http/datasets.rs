@@ -1,24 +1,43 @@
 //! Kept inputs: listing and deleting them, and what a job that reads some needs to know.
 
+use std::time::Duration;
+
 use assay_api::{Cause, Dataset, DatasetContents, JobInput, Problem, Room};
 use assay_dataflow::{DatasetName, ProgramRef};
-use assay_ledger::{Action, ClosedInput, KeptInput, Ledger};
+use assay_ledger::{Action, ClosedInput, INCLUDED_MAX, KeptInput, Ledger};
 use assay_program::{Catalog, InputUse};
 use axum::{
     Json,
     extract::{Path, State},
+    response::{IntoResponse, Response},
 };
+use futures::{StreamExt, stream};
 
 use super::{
     Api, JsonReply,
     auth::{Reader, Submitter},
+    lists::{in_turn, json_array},
 };
-use crate::shared::unix_time;
+use crate::shared::{Shared, unix_time};
+
+/// About 300 kB of a list, if each includes as many others as it may.
+const DATASETS_AT_ONCE: usize = 16;
 
 /// List the inputs that are kept.
 #[utoipa::path(get, path = "/v1/datasets", tag = "datasets", responses((status = OK, body = Vec<Dataset>)))]
-pub async fn list(Reader(ledger): Reader) -> Json<Vec<Dataset>> {
-    Json(describe_all(&ledger))
+pub async fn list(State(shared): Api, Reader(ledger): Reader) -> impl IntoResponse {
+    let kept = in_turn(move || {
+        let time_left = ledger.inputs_time_left();
+        Vec::from_iter(ledger.kept_inputs().map(|kept| (kept.input.name, time_left.get(&kept.job).copied())))
+    });
+    json_array(stream::iter(kept.await).chunks(DATASETS_AT_ONCE).then(move |batch| {
+        let shared = shared.clone();
+        in_turn(move || {
+            let ledger = shared.replica.peek(|ledger| Ledger::clone(ledger));
+            let one = |(name, left)| Some(describe(&shared, &ledger, ledger.kept_input(name).ok()?, left));
+            batch.into_iter().filter_map(one).collect()
+        })
+    }))
 }
 
 /// Show how much of the store is kept, granted and free.
@@ -30,24 +49,32 @@ pub async fn room(Reader(ledger): Reader) -> Json<Room> {
 /// Show a dataset of your own, with the files and parts from which a job on it is planned.
 #[utoipa::path(get, path = "/v1/datasets/{id}", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = DatasetContents)))]
-pub async fn show(submitter: Submitter, Path(id): Path<String>) -> JsonReply<DatasetContents> {
-    let (ledger, kept) = (&submitter.ledger, find_own(&submitter, &id)?);
-    Ok(Json(DatasetContents {
-        dataset: describe(ledger, kept),
+pub async fn show(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Response {
+    in_turn(move || contents(&shared, &submitter, &id).map(Json).into_response()).await
+}
+
+fn contents(shared: &Shared, submitter: &Submitter, id: &str) -> Result<DatasetContents, Problem> {
+    let (ledger, kept) = (&submitter.ledger, find_own(submitter, id)?);
+    let files: Vec<_> = with_included(ledger, kept).flat_map(|input| input.files.iter().cloned()).collect();
+    Ok(DatasetContents {
+        dataset: describe(shared, ledger, kept, ledger.inputs_time_left().remove(&kept.job)),
         packed_by: with_included(ledger, kept).map(|input| input.packed_by.clone()).collect(),
-        files: with_included(ledger, kept).flat_map(|input| input.files.iter().cloned()).collect(),
+        ancestors: ledger.recorded_sources(&files).into_iter().map(super::report::ancestor).collect(),
+        files,
         parts: with_included(ledger, kept).flat_map(|input| input.parts.iter().copied()).collect(),
-    }))
+    })
 }
 
 /// Delete a dataset of your own, unless a job or another dataset needs it. Results that were computed from it stay.
 #[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
     responses((status = OK)))]
 pub async fn delete(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> JsonReply<()> {
-    let name = match (find_own(&submitter, &id), id.parse::<DatasetName>()) {
-        // Another copy of this request may have deleted it, which the ledger will know.
-        (Err(problem), Ok(name)) if problem.cause == Cause::NotFound && name.to_string() == id => name,
-        (found, _) => found?.input.name,
+    Dataset::check_digits_to_delete(&id)?;
+    let name = match find_own(&submitter, &id) {
+        Err(problem) if problem.cause == Cause::NotFound && submitter.is_done_already() => {
+            return Ok(Json(()));
+        }
+        found => found?.input.name,
     };
     submitter.order(&shared, Action::DeleteDataset(name)).await?;
     Ok(Json(()))
@@ -63,6 +90,9 @@ pub(super) fn check_readable(
     let mut inputs = Vec::new();
     for name in names {
         inputs.extend(with_included(&submitter.ledger, find_own(submitter, &name.to_string())?));
+        if inputs.len() > INCLUDED_MAX {
+            return Err(Cause::Invalid.because(format!("a job can read {INCLUDED_MAX} datasets at most")));
+        }
     }
     check_packing(inputs, false, reader, catalog)
 }
@@ -82,11 +112,7 @@ pub(super) fn check_packing(
     })
 }
 
-pub(super) fn describe_all(ledger: &Ledger) -> Vec<Dataset> {
-    ledger.kept_inputs().map(|kept| describe(ledger, kept)).collect()
-}
-
-fn describe(ledger: &Ledger, kept: KeptInput) -> Dataset {
+fn describe(shared: &Shared, ledger: &Ledger, kept: KeptInput, time_left: Option<Duration>) -> Dataset {
     let files = || with_included(ledger, kept).map(|input| &input.files);
     let included = kept.input.includes.iter().map(|&id| ledger.input_bytes(id));
     Dataset {
@@ -100,7 +126,8 @@ fn describe(ledger: &Ledger, kept: KeptInput) -> Dataset {
             first_file: files().find_map(|files| files.first()).map(|file| file.shown().name),
         },
         includes: ledger.included(&kept.input.includes).map(|input| input.name).collect(),
-        expires_at: ledger.input_time_left(kept.job).map(|left| unix_time().saturating_add(left.as_secs())),
+        data_lost: shared.notary_alerts.has_lost_input(ledger, kept.job),
+        expires_at: time_left.map(|left| unix_time().saturating_add(left.as_secs())),
     }
 }
 
@@ -111,8 +138,12 @@ fn with_included<'a>(ledger: &'a Ledger, kept: KeptInput<'a>) -> impl Iterator<I
 /// The one dataset whose name begins with `prefix`.
 pub(super) fn find_own<'a>(submitter: &'a Submitter, prefix: &str) -> Result<KeptInput<'a>, Problem> {
     let is_named = |kept: &KeptInput| kept.input.name.to_string().starts_with(&prefix.to_ascii_lowercase());
-    let mut found = submitter.ledger.kept_inputs().filter(|kept| !prefix.is_empty() && is_named(kept));
-    match (found.next(), found.next()) {
+    let mut fitting = submitter.ledger.kept_inputs().filter(|kept| !prefix.is_empty() && is_named(kept));
+    let found = match prefix.parse::<DatasetName>() {
+        Ok(whole) if whole.to_string() == prefix => (submitter.ledger.kept_input(whole).ok(), None),
+        _ => (fitting.next(), fitting.next()),
+    };
+    match found {
         (Some(kept), None) if submitter.is_operator || kept.owner == submitter.name => Ok(kept),
         (Some(kept), None) => {
             Err(Cause::Forbidden.because(format!("dataset {} belongs to another submitter", kept.input.name)))

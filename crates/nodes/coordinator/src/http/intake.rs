@@ -67,6 +67,7 @@ pub async fn open(
         expected_bytes,
         sources: vec![None; sources as usize],
     };
+    let keeps_input = terms.keeps_input;
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
     let Outcome::Opened(id) = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await? else {
         return Err(try_again());
@@ -75,6 +76,13 @@ pub async fn open(
         (draft, None, None)
     } else {
         let ledger = auth::read(&shared).await?;
+        if let Some(name) = ledger.job(id).and_then(|job| ledger.deleted_dataset(job)).filter(|_| keeps_input)
+        {
+            return Err(Cause::Conflict.because(format!(
+                "this key has made job {id}, whose dataset {name} has been deleted or has expired. To keep the input \
+                 again, use another key"
+            )));
+        }
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
         found.ok_or_else(try_again)?
@@ -260,6 +268,12 @@ pub(super) async fn acknowledge(
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
+    if let Some(parent) = submitter.ledger.overlooked_parent(&submission) {
+        return Err(Cause::Conflict.because(format!(
+            "job {parent} is newer than this upload, so the receipt cannot name its result until the grid's operator has run \
+             `assay cluster activate`. The upload stays open"
+        )));
+    }
     let included: BTreeSet<_> =
         submitter.ledger.included_in_upload(id).flat_map(|it| it.parts.iter()).collect();
     let uploaded = submission.parts.iter().filter(|part| !included.contains(part));
@@ -348,6 +362,10 @@ pub(super) fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Resu
         return Err(invalid(format!(
             "its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}"
         )));
+    }
+    // A receipt takes a risk of 0 to mean that no proof rests on a worker.
+    if !risk.is_normal() && !pipeline.proof_terms().audits.is_empty() {
+        return Err(invalid("its risk is too small to be stated; raise --risk or --hostile-share"));
     }
     // A coordinator holds no job data. A notary validates each module, before it signs for it.
     catalog.validate(pipeline, &[]).map_err(invalid)

@@ -1,6 +1,6 @@
 //! Watching jobs, stopping them, and getting at their results.
 
-use std::{convert::Infallible, time::Duration};
+use std::time::Duration;
 
 use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
 use assay_commitment::{Hash, PieceRef};
@@ -9,9 +9,7 @@ use assay_ledger::{Action, Ending, Job, Ledger};
 use assay_protocol::{Access, ClientCapability};
 use axum::{
     Json,
-    body::Body,
     extract::{Path, Query, State},
-    http::header::CONTENT_TYPE,
     response::IntoResponse,
 };
 use futures::{StreamExt, stream};
@@ -21,6 +19,7 @@ use super::{
     Api, JsonReply, admission,
     auth::{self, NamedReader, Reader, Submitter},
     explain::explain,
+    lists,
     lookup::{find, find_to_change},
     report,
 };
@@ -39,22 +38,10 @@ pub async fn list(State(shared): Api, Reader(ledger): Reader) -> impl IntoRespon
     jobs.sort();
     // The reply is made as it is read, so a slow reader holds neither all of it nor an old ledger. This node's ledger only
     // moves on, so no status is older than the request.
-    let mut is_first = true;
-    let statuses = stream::iter(jobs).chunks(STATUSES_AT_ONCE).map(move |jobs| {
-        let (ledger, mut text) = (shared.replica.peek(|ledger| Ledger::clone(ledger)), Vec::new());
-        for job in jobs.into_iter().filter_map(|(_, id)| ledger.job(id)) {
-            text.extend((!std::mem::take(&mut is_first)).then_some(b','));
-            serde_json::to_writer(&mut text, &report::status(job, &shared))
-                .expect("our own types always serialize");
-        }
-        text
-    });
-    let pieces = stream::iter([b"[".to_vec()]).chain(statuses).chain(stream::iter([b"]".to_vec()]));
-    let body = Body::from_stream(pieces.then(|text| async {
-        tokio::task::yield_now().await;
-        Ok::<_, Infallible>(text)
-    }));
-    ([(CONTENT_TYPE, "application/json")], body)
+    lists::json_array(stream::iter(jobs).chunks(STATUSES_AT_ONCE).map(move |jobs| {
+        let ledger = shared.replica.peek(|ledger| Ledger::clone(ledger));
+        jobs.into_iter().filter_map(|(_, id)| Some(report::status(ledger.job(id)?, &shared))).collect()
+    }))
 }
 
 /// Show how far a job has come.

@@ -45,14 +45,22 @@ impl Submitter {
         outcomes.into_iter().try_for_each(|outcome| self.check(outcome).map(drop))
     }
 
+    /// Whether another copy of this request has taken effect.
+    pub fn is_done_already(&self) -> bool {
+        self.tag.is_some_and(|tag| self.ledger.outcome_of(self.request(tag.nonce)) == Some(&Outcome::Done))
+    }
+
+    /// One token cannot pass its request off as a copy of another's.
+    fn request(&self, nonce: u64) -> Hash {
+        Hash::of_value("assay request", &(self.token, nonce))
+    }
+
     fn command(&self, action: Action) -> Command {
         let read = self.ledger.edit_mark();
         let EditTag { seen, nonce } = self.tag.unwrap_or(EditTag { seen: read, nonce: rand::random() });
-        // One token cannot pass its request off as a copy of another's.
-        let request = Hash::of_value("assay request", &(self.token, nonce));
         Command::Order(Box::new(Order {
             token: self.token,
-            request,
+            request: self.request(nonce),
             edits_seen: seen,
             is_tagged: self.tag.is_some(),
             action,

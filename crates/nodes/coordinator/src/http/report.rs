@@ -37,6 +37,7 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         failure,
         deleted: job.is_deleted,
         dataset: job.dataset,
+        dataset_deleted: shared.replica.peek(|ledger| ledger.deleted_dataset(job).is_some()),
         program: job.pipeline.program.name.clone(),
         params: numeric_params(&job.pipeline.program),
         input: JobInput {
@@ -78,8 +79,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
-        data_lost: !job.is_deleted
-            && shared.notary_alerts.has_lost_data(job.id, job.phase == ledger::Phase::Finalized),
+        data_lost: has_lost_data(job, shared),
         waits_for_turn: false,
         waits_for_memory: soft.outage.as_ref().is_some_and(|outage| {
             outage.is_from_notary && outage.error.kind == assay_protocol::FailureKind::OutOfMemory
@@ -102,6 +102,18 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
             _ => soft.forecast.map(|forecast| forecast.work_done_percent),
         },
         stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
+    }
+}
+
+/// What an ended job's kept input has lost is shown with that dataset.
+fn has_lost_data(job: &Job, shared: &Shared) -> bool {
+    let alerts = &shared.notary_alerts;
+    match job.ending {
+        None => {
+            alerts.has_lost_data(job.id, false) || shared.replica.peek(|it| alerts.has_lost_input(it, job.id))
+        }
+        Some(Ending::Finalized { .. }) => !job.is_deleted && alerts.has_lost_data(job.id, true),
+        Some(Ending::Failed { .. }) => false,
     }
 }
 
@@ -177,15 +189,18 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
 }
 
 pub fn ancestors(ledger: &Ledger, job: &Job) -> Vec<Ancestor> {
-    let report = |ancestor: ledger::Ancestor| Ancestor {
+    ledger.ancestors(job.id).into_iter().map(ancestor).collect()
+}
+
+pub fn ancestor(ancestor: ledger::Ancestor) -> Ancestor {
+    Ancestor {
         job: ancestor.job,
         generation: ancestor.generation,
         root: ancestor.result.map(|(root, _)| root),
         collusion: ancestor.collusion(),
         proof: ancestor.result.map(|(_, terms)| terms.clone()),
         has_lost_inputs: ancestor.has_lost_inputs,
-    };
-    ledger.ancestors(job.id).into_iter().map(report).collect()
+    }
 }
 
 pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {

@@ -185,3 +185,11 @@ async fn a_client_waits_for_a_slow_confirmation_of_its_input() {
     let id = grid.open("key", pipeline()).await.unwrap().id;
     assert_eq!(grid.root.submit_upload(&submission(id, SLOW_PART)).await.unwrap().id, id);
 }
+
+#[tokio::test]
+async fn an_audited_job_whose_risk_would_be_stated_as_none_is_refused() {
+    let grid = Grid::start().await;
+    let risk = assay_dataflow::Risk { accepted: 1e-300, hostile_share: 1e-200 };
+    let refusal = grid.open("key", Pipeline { risk, ..pipeline() }).await.err().unwrap();
+    assert!(refusal.to_string().contains("too small to be stated"), "{refusal}");
+}

@@ -1,6 +1,7 @@
 //! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and answer for it.
 
 mod access;
+mod datasets;
 mod jobs;
 mod late;
 mod load;
