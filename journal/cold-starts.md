@@ -18,9 +18,10 @@ None of these costs measurable time, so they were compared by argument.
 
 ## What a cold start is
 
-It is a recovery quorum in which no member has stayed up, or one that begins a new epoch. The quorum that founds a grid is none.
+It is a recovery quorum in which the voters that have not stayed up are a majority, or one that begins a new epoch. The quorum that founds a grid is none.
 
 The first draft counted every recovery quorum. That is safer, but two quick restarts in a row make one, and expiry is promised to go on through those.
+The second counted only one in which nobody had stayed up, which [missed snapshots beside a member that was cut off](bugs/snapshots-beside-a-cut-off-host.md).
 
 Every later leader must know of a cold start, also if the first dies before it has recorded it. Passing that on with admissions and votes would have added state to the recovery protocol. But a recovery already skips a random number of terms.
 A cold start now skips at least 2^30, and any other recovery under 2^24. So the log itself shows it. The leader puts `ColdStart` in front of each batch until its ledger has it, and so no queued order comes first.
@@ -35,4 +36,3 @@ A cold start now skips at least 2^30, and any other recovery under 2^24. So the 
 
 - A request without `Assay-Edit` has no age. If it is held up until after the confirmation, it takes effect.
 - An entry at the end of a snapshot's log may have been acknowledged, so it is applied, even if the lost history dropped it.
-- If most coordinators go back to snapshots while another stays up, cut off from them, there is no cold start.

@@ -75,9 +75,12 @@ pub fn may_have_forgotten(reports: &[MemberReport]) -> bool {
     Voters::newest(reports).sets().any(|set| (set - intact).len() >= majority(set.len()))
 }
 
-/// Whether none of these members has stayed up since it last took part. Every disk may then be a snapshot, and nothing shows it.
+/// Whether a whole quorum could consist of voters that have not stayed up since they last took part. Their disks may then be
+/// snapshots from before something that they committed alone, and nothing shows it: a member that stayed up may have been cut off.
 pub fn is_cold_start(reports: &[MemberReport]) -> bool {
-    reports.iter().all(|report| report.trust != DiskTrust::Proven)
+    let stayed_up = members(reports, |report| report.trust == DiskTrust::Proven);
+    stayed_up.is_empty()
+        || Voters::newest(reports).sets().any(|set| (set - stayed_up).len() >= majority(set.len()))
 }
 
 /// The members that recovery is waiting for: the absent voters, or if there are none, all who might have become voters.

@@ -1,5 +1,7 @@
 //! A formatted disk is trusted only in a new cluster, and a cluster that may have lost a commit says so.
 
+use std::fs;
+
 use super::{
     harness::{Cluster, values, wait},
     history::assert_stays_out,
@@ -131,16 +133,16 @@ async fn a_force_among_intact_disks_drops_what_was_never_committed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_member_sees_a_cold_start_once_all_have_been_down_and_not_before() {
+async fn every_member_sees_a_cold_start_once_most_have_been_down_and_not_before() {
     let cluster: Cluster = Cluster::ready(3).await;
     let cold_starts = || [0, 1, 2].map(|id| cluster.at(id).cold_start());
     for down in [0..1, 1..2, 2..3, 0..2] {
         cluster.stop(down.clone()).await;
         wait(5).await;
-        cluster.start(down).await;
-        cluster.settle(0..3).await;
+        cluster.start(down.clone()).await;
+        let term = leader(&cluster).await.term;
+        assert_eq!(cold_starts(), [if down.len() == 1 { 0 } else { term }; 3]);
     }
-    assert_eq!(cold_starts(), [0; 3]);
     for _ in 0..2 {
         cluster.stop(0..3).await;
         cluster.start(0..3).await;
@@ -153,4 +155,22 @@ async fn every_member_sees_a_cold_start_once_all_have_been_down_and_not_before()
     cluster.start([0]).await;
     cluster.settle(0..3).await;
     assert_eq!(cold_starts(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_that_forget_a_commit_are_a_cold_start_though_a_member_that_was_cut_off_has_stayed_up() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    cluster.isolate(2);
+    // Files that are overwritten in place show no sign of it, like those of a disk's snapshot.
+    let files = (0..2).flat_map(|id| fs::read_dir(cluster.dir(id)).unwrap()).map(|file| file.unwrap().path());
+    let snapshot = Vec::from_iter(files.map(|file| (fs::read(&file).unwrap(), file)));
+    wait(5).await;
+    cluster.at(cluster.settle(0..2).await).propose(7).await.unwrap();
+    cluster.stop(0..2).await;
+    snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    cluster.heal();
+    cluster.start(0..2).await;
+    let term = leader(&cluster).await.term;
+    assert_eq!(cluster.at(2).read(values).await, Ok(vec![]));
+    assert_eq!((epoch(term), cluster.at(2).cold_start()), (0, term));
 }
