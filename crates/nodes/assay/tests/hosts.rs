@@ -33,6 +33,11 @@ fn jobs_finalize_with_every_worker_behind_a_nat() {
 }
 
 #[test]
+fn no_setting_is_replaced_before_its_successor_is_synced() {
+    play("unsynced.sh");
+}
+
+#[test]
 fn the_runbook_works() {
     play("runbook.sh");
 }

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, BufWriter, IsTerminal, Read, Write},
+    mem::ManuallyDrop,
     path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
 };
@@ -33,6 +34,8 @@ const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const BUFFER_BYTES: usize = 1 << 20;
+/// `assay restore` takes a tar file without these two blocks for one that was cut short. So they follow the last check.
+const END_OF_ARCHIVE: [u8; 1024] = [0; 1024];
 
 /// The arguments of `assay backup-host`.
 #[derive(clap::Args)]
@@ -133,7 +136,11 @@ impl BackupHost {
             );
         }
         watch.check()?;
-        draft.map(|draft| keep(draft, &self.file)).transpose()?;
+        match draft {
+            Some(draft) => keep(draft, &self.file),
+            None => Ok(end_archive(io::stdout())?),
+        }
+        .with_context(|| format!("cannot write {}", self.file.display()))?;
         if let Some(asker) = &asker {
             ensure!(asker.ask(&Ask::BackedUp(id)).await? == Reply::BackedUp(true), overtaken);
         }
@@ -272,7 +279,14 @@ fn write(
     Ok(Some(draft))
 }
 
+fn end_archive(mut to: impl Write) -> io::Result<()> {
+    to.write_all(&END_OF_ARCHIVE)?;
+    to.flush()
+}
+
 fn keep(draft: tempfile::NamedTempFile, file: &Path) -> Result<()> {
+    end_archive(draft.as_file())?;
+    draft.as_file().sync_all()?;
     // The draft's path is absolute, and a relative one may lead to the same folder through another mount.
     draft.persist_noclobber(std::path::absolute(file)?)?;
     // Windows cannot open a folder, and journals names by itself.
@@ -283,13 +297,16 @@ fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Writes all but the [end](END_OF_ARCHIVE).
 fn archive(
     to: impl Write,
     contents: &Contents,
     bucket: Option<&BucketOfNotary>,
     watch: &mut StoreWatch,
 ) -> Result<()> {
-    let mut archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, to));
+    let mut to = BufWriter::with_capacity(BUFFER_BYTES, to);
+    // Dropping the builder would end the archive, also after an error.
+    let mut archive = ManuallyDrop::new(tar::Builder::new(&mut to));
     for (path, name) in contents {
         // Otherwise `tar` would make the notary's folder for root, and the notary could not write to it.
         if let Some((folder, name)) = path.parent().zip(name.parent().filter(|it| *it != Path::new(""))) {
@@ -301,7 +318,7 @@ fn archive(
     if let Some(bucket) = bucket {
         add_bucket(&mut archive, bucket).context(BUCKET_FAILED)?;
     }
-    Ok(archive.into_inner()?.flush()?)
+    Ok(to.flush()?)
 }
 
 /// Adds the bucket's objects where a restored notary finds them, and puts back those that the bucket has lost. They get the owner of

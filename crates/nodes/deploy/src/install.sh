@@ -10,15 +10,24 @@ case "${1:-}" in "" | --new-grid | --force) ;; *) echo "usage: $0 [--new-grid | 
 
 id assay >/dev/null 2>&1 || useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin assay
 install -d -m 750 -g assay /etc/assay
+# Each file is written as NAME.new, and renamed once it is synced, so that a power cut leaves none empty.
+drafts=
+draft() { # FILE FOLDER OPTION...
+    name=$1 folder=$2 && shift 2
+    install "$@" "$name" "$folder/$name.new"
+    drafts="$drafts $folder/$name.new"
+}
 for file in tls.crt tls.key coordinator.toml notary.toml; do
-    [ ! -e $file ] || install -m 640 -g assay $file /etc/assay
+    [ ! -e $file ] || draft $file /etc/assay -m 640 -g assay
 done
 rm -rf /etc/assay/checked && install -d -m 750 -g assay /etc/assay/checked
 for file in coordinator.toml notary.toml; do
-    [ ! -e $file ] || install -m 640 -g assay $file /etc/assay/checked
+    [ ! -e $file ] || draft $file /etc/assay/checked -m 640 -g assay
 done
 install -d -m 700 -o assay -g assay /var/lib/assay
-install -m 644 ./*.service /etc/systemd/system
+for unit in *.service; do
+    draft "$unit" /etc/systemd/system -m 644
+done
 if [ -e notary.toml ]; then
     dir=$(sed -n '/^dir = /{s/^dir = .\(.*\).$/\1/p;q;}' notary.toml)
     for link in "$dir/store" "$dir/incoming"; do
@@ -26,10 +35,13 @@ if [ -e notary.toml ]; then
         # The service's user can choose the target, and must not be able to write the unit with it.
         case $target in
         *[[:cntrl:]\"\\%]*) echo "$link leads to a name with odd letters, and stays read-only" >&2 ;;
-        *) printf '\n[Service]\nReadWritePaths="-%s"\n' "$target" >>/etc/systemd/system/assay-notary.service ;;
+        *) printf '\n[Service]\nReadWritePaths="-%s"\n' "$target" >>/etc/systemd/system/assay-notary.service.new ;;
         esac
     done
 fi
+for file in $drafts; do sync "$file"; done
+for file in $drafts; do mv "$file" "${file%.new}"; done
+sync /usr/local/bin/assay /etc/assay /etc/assay/checked /etc/systemd/system
 
 if [ "${1:-}" = --new-grid ]; then
     rm -f /etc/assay/formatted

@@ -55,13 +55,15 @@ struct Contents {
     false_404s: u32,
     /// Whether listing a job's input loses it, and takes ten seconds.
     fails_input_slowly: bool,
-    /// Which requests a proxy answers with a page of its own and status 200, by their method or `LIST`, and their key or prefix.
-    gets_page: Option<fn(&str, &str) -> bool>,
+    /// Which requests a proxy answers with a page of its own and status 200.
+    gets_page: Option<RequestFilter>,
     /// Whether listings are well-formed, and yet name nothing.
     lists_nothing: bool,
     lacks_bulk_delete: bool,
 }
 
+/// Picks requests by their method or `LIST`, and their key or prefix.
+type RequestFilter = fn(&str, &str) -> bool;
 type S3 = Arc<Mutex<Contents>>;
 
 fn serve() -> (S3, String) {

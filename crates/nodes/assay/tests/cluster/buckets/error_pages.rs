@@ -3,6 +3,7 @@
 use assay_store::inventory;
 
 use super::*;
+use crate::backups::on_host;
 
 pub const PAGE: &str = "<html><body>Down for maintenance</body></html>";
 
@@ -18,7 +19,7 @@ fn a_page_is_no_empty_listing() {
 fn a_page_is_no_damaged_object_even_if_it_is_as_long() {
     let (s3, endpoint) = serve();
     let store = block_on(open(&endpoint));
-    let cases: [(usize, fn(&str, &str) -> bool); 3] = [
+    let cases: [(usize, RequestFilter); 3] = [
         (1000, |_, _| true),
         (1000, |verb, key| verb == "GET" && key.contains("input")),
         (PAGE.len(), |verb, _| verb != "LIST"),
@@ -90,13 +91,20 @@ fn a_backup_has_what_its_own_ledger_needs_whatever_the_bucket_lists() {
     let objects = s3.lock().unwrap().objects.clone();
     s3.lock().unwrap().objects.retain(|name, _| !name.contains("/result/"));
     assert!(save_host(&cluster, 0).unwrap_err().contains("cannot save the bucket"));
+    // What such a failure has written to a pipe is no backup either.
+    let mut piped = crate::assay().command(["backup-host", "-"]);
+    piped
+        .args(["--coordinator=config/coordinator-0.toml", "--notary=config/notary-0.toml"])
+        .current_dir(cluster.dir());
+    fs::write(cluster.dir().join("failed.tar"), piped.output().unwrap().stdout).unwrap();
 
     s3.lock().unwrap().objects = objects;
     s3.lock().unwrap().lists_nothing = true;
     save_host(&cluster, 0).unwrap();
     ["coordinator-0", "notary-0"].into_iter().for_each(|node| cluster.kill(node));
     *s3.lock().unwrap() = Contents::default();
-    crate::backups::on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
+    assert!(on_host(&cluster, 0, "restore --whole-grid failed.tar").unwrap_err().contains("cut short"));
+    on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
     ["coordinator-0", "notary-0"].into_iter().for_each(|node| cluster.restart(node).unwrap());
     cluster.await_trusted().unwrap();
     fetch(&cluster, job);
