@@ -104,8 +104,9 @@ impl Volume {
         Ok(self.objects.list(Some(&folder(job))).map_ok(|meta| meta.location).try_collect().await?)
     }
 
+    /// Deletes the job's records, and its [marks](crate::kept_marks).
     pub async fn delete_finalizations(&self, job: JobId) -> Result<(), Error> {
-        for name in self.finalization_names(job).await? {
+        for name in self.finalization_names(job).await?.into_iter().chain(self.kept_marks(job).await?) {
             match self.objects.delete(&name).await {
                 Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(error.into()),

@@ -133,7 +133,7 @@ impl Store {
         is_contested: &OnceCell<bool>,
     ) -> Result<(), Error> {
         let needed = ledger.of(job).await?;
-        let input = self.kept_input(job, needed, ledger).await?;
+        let parts = self.kept_input(job, needed, ledger).await?;
         // In this order: a backup that begins after these answers has a ledger that needs no more than the first two say.
         if needed != Needed::Everything && ledger.is_backing_up().await? {
             return Ok(());
@@ -149,17 +149,34 @@ impl Store {
         if may_be_deletion && *is_contested.get_or_init(|| ledger.is_contested()).await {
             return Ok(());
         }
+        let mut input = parts.clone();
+        if self.volume.has_other_kept_input(job, needed, &parts).await?
+            && ledger.fate(job).await? != Fate::Deleted
+        {
+            let names = self.volume.names(job, Kind::Input).await?;
+            input.extend(names.into_iter().map(|name| Kind::Input.key(job, name.hash)));
+        }
         match needed.listing() {
             Some(listing) => self.keep_only_result(job, listing, &input, ledger).await?,
             None if self.may_hold_forgotten_result(job, ledger).await? => {
-                return self.keep_for_another_ledger(job, &input).await;
+                self.keep_for_another_ledger(job, &input).await?;
+                return self.mark_if_kept(job, needed, &parts).await;
             }
-            None if needed == Needed::Nothing => return self.volume.erase(job).await,
+            None if needed == Needed::Nothing && input.is_empty() => return self.volume.erase(job).await,
             // The records stay, since they guard the input too.
             None => self.volume.prune(job, |key| input.contains(&key)).await?,
         }
+        self.mark_if_kept(job, needed, &parts).await?;
         self.volume.collected_for.lock().unwrap().insert(job, needed);
         Ok(())
+    }
+
+    /// Call it after pruning, since the job may have failed for room.
+    async fn mark_if_kept(&self, job: JobId, needed: Needed, parts: &BTreeSet<Key>) -> Result<(), Error> {
+        match needed {
+            Needed::Input { listing: None } => self.volume.put_kept_mark(job, parts).await,
+            _ => Ok(()),
+        }
     }
 
     /// The parts that an ended job's kept input has, if it is kept.

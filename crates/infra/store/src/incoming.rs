@@ -131,7 +131,7 @@ impl Volume {
         Ok(keys.into_iter().map(Key::path).collect())
     }
 
-    async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
+    pub async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await?)
     }
 }
@@ -220,10 +220,14 @@ impl Store {
                 }
             }
         }
+        for mark in source.kept_marks(job).await? {
+            self.volume.objects.put(&mark, "".into()).await?;
+        }
         for kind in Kind::ALL {
+            // The fault may come or pass at any time, and the folder may have the only copies.
+            let was_unread = source.is_pack_partly_unread(job, kind).await?;
             keys.extend(source.names(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash)));
-            // The fault may pass, and the folder may have the only copies.
-            unread += u64::from(source.is_pack_partly_unread(job, kind).await?);
+            unread += u64::from(was_unread || source.is_pack_partly_unread(job, kind).await?);
         }
         let copies = stream::iter(keys).map(|key| self.take_in_object(source, key));
         copies

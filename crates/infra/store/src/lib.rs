@@ -39,6 +39,7 @@ mod holdings;
 mod horizon;
 mod incoming;
 mod inventory;
+mod kept_marks;
 mod key;
 mod long_writes;
 mod multipart;

@@ -5,7 +5,7 @@
 //! skipped, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
@@ -40,6 +40,8 @@ pub(crate) struct Pack {
     path: PathBuf,
     /// The index. It has only records that are synced.
     spans: BTreeMap<Hash, RecordSpan>,
+    /// Records that may be in the file, and that no scan may bring back: they are garbage, or their sync has failed.
+    disowned: BTreeSet<Hash>,
     /// A read failed while it was scanned. The fault may pass, so the file is not rewritten from what was seen.
     has_unread: bool,
     /// How many bytes were in no good record when it was scanned.
@@ -57,7 +59,15 @@ impl Pack {
     /// Reads the pack of a job and kind under the volume's `dir`. One that does not exist is empty.
     pub fn read(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
         let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
-        let mut pack = Self { job, kind, path, spans: BTreeMap::new(), has_unread: false, skipped_bytes: 0 };
+        let mut pack = Self {
+            job,
+            kind,
+            path,
+            spans: BTreeMap::new(),
+            disowned: BTreeSet::new(),
+            has_unread: false,
+            skipped_bytes: 0,
+        };
         match File::open(&pack.path) {
             Ok(file) => pack.scan(file.metadata()?.len(), file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -99,12 +109,11 @@ impl Pack {
         }
     }
 
-    /// Drops from the index whatever is no longer good in the file.
-    pub fn read_again(&mut self, dir: &Path) -> io::Result<()> {
-        let mut now = Self::read(dir, self.job, self.kind)?;
-        now.spans.retain(|name, _| self.spans.contains_key(name));
-        *self = now;
-        Ok(())
+    /// Takes the index of a later scan of the same file. That may lack what has been damaged, and have what could not be read before.
+    pub fn update(&mut self, mut later: Self) {
+        later.disowned = std::mem::take(&mut self.disowned);
+        later.spans.retain(|name, _| self.spans.contains_key(name) || !later.disowned.contains(name));
+        *self = later;
     }
 
     pub fn skipped_bytes(&self) -> u64 {
@@ -142,6 +151,7 @@ impl Pack {
         }
         let file = self.create()?;
         let start = file.metadata()?.len();
+        let names = Vec::from_iter(objects.keys().copied());
         let appended = append(&file, start, objects.into_iter().map(Ok)).and_then(|spans| {
             if start == 0 || self.spans.is_empty() {
                 sync_folders(&self.path)?;
@@ -149,14 +159,18 @@ impl Pack {
             Ok(spans)
         });
         // After a failed sync the system may show bytes that it will never write, so they must go.
-        self.spans.extend(appended.inspect_err(|_| drop(file.set_len(start)))?);
+        let spans = appended.inspect_err(|_| {
+            file.set_len(start).ok();
+            self.disowned.extend(names);
+        })?;
+        self.spans.extend(spans);
         Ok(())
     }
 
     /// Drops all other objects. A crash leaves the old file or the new one.
     pub fn retain(&mut self, keep: impl Fn(Hash) -> bool, reserve: &DiskReserve) -> io::Result<()> {
         if self.has_unread {
-            self.spans.retain(|&name, _| keep(name));
+            self.disown_all_but(keep);
             return Ok(());
         }
         if !self.names().any(&keep) {
@@ -173,7 +187,7 @@ impl Pack {
         let _claim = match reserve.claim(kept_bytes) {
             // Each try reads the whole pack. The next start of the notary finds these few again.
             Err(_) if freed_bytes < kept_bytes / WORTH_WAITING_ONE_IN => {
-                self.spans.retain(|&name, _| keep(name));
+                self.disown_all_but(keep);
                 return Ok(());
             }
             claim => claim?,
@@ -183,6 +197,11 @@ impl Pack {
             .and_then(|spans| fs::rename(&unfinished, &self.path).map(|()| spans));
         self.spans = copied.inspect_err(|_| drop(fs::remove_file(&unfinished)))?.into_iter().collect();
         sync_folders(&self.path)
+    }
+
+    fn disown_all_but(&mut self, keep: impl Fn(Hash) -> bool) {
+        self.disowned.extend(self.spans.keys().filter(|&&name| !keep(name)));
+        self.spans.retain(|&name, _| keep(name));
     }
 
     fn holds(&self, name: Hash) -> bool {
@@ -262,12 +281,16 @@ fn parse(record: &[u8]) -> Option<(Hash, &[u8])> {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
+    use std::{
+        ops::Range,
+        sync::atomic::{AtomicBool, Ordering::Relaxed},
+    };
 
     use proptest::{collection::vec, prelude::*, sample::Index};
     use tempfile::TempDir;
 
     use super::*;
+    use crate::{packs::Packs, params::PACK_IDLE_TIMEOUT};
 
     fn open(dir: &TempDir) -> Pack {
         Pack::open(dir.path(), JobId(1), Kind::Result).unwrap()
@@ -320,6 +343,43 @@ mod tests {
         assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
         pack.retain(|name| name != Hash::of(&objects[0]), &DiskReserve::default()).unwrap();
         assert!(open(&dir).holds(Hash::of(&objects[1])), "it was lost although the fault has passed");
+    }
+
+    #[test]
+    fn what_one_scan_could_not_read_comes_back_with_the_next_and_garbage_does_not() {
+        let dir = TempDir::new().unwrap();
+        let mut pack = open(&dir);
+        let objects = [1, 2].map(|byte| [byte; SECTOR_BYTES - HEADER_BYTES]);
+        objects.iter().for_each(|object| _ = add(&mut pack, object));
+        let (file, [garbage, unread]) =
+            (fs::read(&pack.path).unwrap(), objects.map(|object| Hash::of(&object)));
+        pack.spans.clear();
+        pack.scan(file.len() as u64, BadSector(io::Cursor::new(file)));
+        pack.retain(|name| name != garbage, &DiskReserve::default()).unwrap();
+        pack.update(open(&dir));
+        assert_eq!(Vec::from_iter(pack.names()), [unread]);
+        pack.retain(|_| true, &DiskReserve::default()).unwrap();
+        assert!(open(&dir).holds(unread));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pack_that_could_not_be_read_is_scanned_again_although_it_is_never_idle() {
+        static IS_FAILING: AtomicBool = AtomicBool::new(true);
+        let open_pack = |dir: &Path, job, kind| {
+            let pack = Pack::open(dir, job, kind)?;
+            Ok(if IS_FAILING.load(Relaxed) {
+                Pack { spans: BTreeMap::new(), has_unread: true, ..pack }
+            } else {
+                pack
+            })
+        };
+        let (dir, key) = (TempDir::new().unwrap(), Kind::Result.key(JobId(1), Hash::of(b"shard")));
+        add(&mut open(&dir), b"shard");
+        let packs = Packs::new(dir.path(), open_pack, Default::default(), Default::default());
+        assert!(packs.get(key).await.unwrap().is_none());
+        IS_FAILING.store(false, Relaxed);
+        tokio::time::sleep(PACK_IDLE_TIMEOUT / 2).await;
+        assert!(packs.get(key).await.unwrap().is_some());
     }
 
     proptest! {

@@ -17,15 +17,21 @@ use bytes::Bytes;
 use tokio::{
     sync::{mpsc, oneshot},
     task::spawn_blocking,
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
-    Error, Key, Kind, checklist::Checklist, health::RepairTrigger, pack::Pack, params::PACK_IDLE_TIMEOUT,
+    Error, Key, Kind,
+    checklist::Checklist,
+    health::RepairTrigger,
+    pack::Pack,
+    params::{PACK_IDLE_TIMEOUT, PACK_RESCAN_REST_MIN},
 };
 
 /// At most 16 MiB between two syncs.
 const BATCH_OPS_MAX: usize = 1024;
+/// A pack with a bad sector rests this many times as long as its scan took.
+const RESCAN_REST_FACTOR: u32 = 10;
 
 /// [`Pack::open`], or [`Pack::read`] for packs that nothing is added to.
 pub(crate) type PackOpener = fn(&Path, JobId, Kind) -> io::Result<Pack>;
@@ -55,6 +61,8 @@ pub(crate) struct Packs {
 struct OpenPack {
     pack: Pack,
     file_bytes: u64,
+    /// When it may be scanned again, if part of it could not be read.
+    next_scan: Instant,
 }
 
 impl Packs {
@@ -95,10 +103,7 @@ impl Packs {
 
     pub async fn read_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         let this = self.clone();
-        self.visit(job, kind, move |pack| {
-            pack.read_again(&this.dir).map(|()| this.report_damage(job, kind, pack))
-        })
-        .await
+        self.visit(job, kind, move |pack| this.scan_again(job, kind, pack)).await
     }
 
     pub async fn remove(
@@ -146,8 +151,10 @@ impl Packs {
             if timeout(PACK_IDLE_TIMEOUT, ops.recv_many(&mut batch, BATCH_OPS_MAX)).await.is_ok() {
                 let this = self.clone();
                 let work = move || {
-                    let pack = run(this.open(job, kind, pack), batch)?;
-                    Some(OpenPack { file_bytes: pack.file_bytes(), pack })
+                    let opened = this.open(job, kind, pack);
+                    let next_scan = opened.as_ref().ok().map(|&(_, next_scan)| next_scan);
+                    let pack = run(opened.map(|(pack, _)| pack), batch)?;
+                    Some(OpenPack { file_bytes: pack.file_bytes(), pack, next_scan: next_scan? })
                 };
                 pack = spawn_blocking(work).await.ok().flatten();
                 continue;
@@ -161,11 +168,18 @@ impl Packs {
         }
     }
 
-    /// An index is believed only while nobody else has cut, removed or replaced its file.
-    fn open(&self, job: JobId, kind: Kind, open: Option<OpenPack>) -> Result<Pack, Error> {
-        if let Some(OpenPack { pack, file_bytes }) = open {
+    /// An index is believed only while nobody else has cut, removed or replaced its file, and if a read failed, not for long.
+    /// It also returns when the pack may next be scanned for that reason.
+    fn open(&self, job: JobId, kind: Kind, open: Option<OpenPack>) -> Result<(Pack, Instant), Error> {
+        let began = Instant::now();
+        let after_a_rest = || Instant::now() + PACK_RESCAN_REST_MIN.max(began.elapsed() * RESCAN_REST_FACTOR);
+        if let Some(OpenPack { mut pack, file_bytes, next_scan }) = open {
             if pack.file_bytes() == file_bytes {
-                return Ok(pack);
+                if !pack.has_unread() || began < next_scan {
+                    return Ok((pack, next_scan));
+                }
+                self.scan_again(job, kind, &mut pack)?;
+                return Ok((pack, after_a_rest()));
             }
             tracing::warn!(%job, ?kind, "a pack has been changed from outside");
             self.checklist.forget(job);
@@ -173,13 +187,20 @@ impl Packs {
         }
         let pack = (self.open_pack)(&self.dir, job, kind)?;
         self.report_damage(job, kind, &pack);
-        Ok(pack)
+        Ok((pack, after_a_rest()))
+    }
+
+    fn scan_again(&self, job: JobId, kind: Kind, pack: &mut Pack) -> io::Result<()> {
+        pack.update((self.open_pack)(&self.dir, job, kind)?);
+        self.report_damage(job, kind, pack);
+        Ok(())
     }
 
     fn report_damage(&self, job: JobId, kind: Kind, pack: &Pack) {
         let (bytes, mut reported) = (pack.skipped_bytes(), self.skipped_bytes.lock().unwrap());
         if bytes == 0 {
-            reported.remove(&(job, kind));
+            // What was called lost may be back.
+            reported.remove(&(job, kind)).inspect(|_| self.repair_trigger.look_again());
         } else if reported.insert((job, kind), bytes) != Some(bytes) {
             tracing::warn!(%job, ?kind, bytes, "part of a pack is damaged, or was never finished");
             self.checklist.forget(job);

@@ -72,6 +72,8 @@ pub(crate) const HUNG: Duration = Duration::from_secs(15);
 pub(crate) const FILE_CLOCK_TICK_MAX: Duration = Duration::from_secs(2);
 /// How long an unused pack stays open. One of 400,000 objects takes about 35 MB of memory.
 pub(crate) const PACK_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The least time before a pack that could not be read whole is scanned again.
+pub(crate) const PACK_RESCAN_REST_MIN: Duration = Duration::from_secs(1);
 
 // The bucket.
 

@@ -75,6 +75,24 @@ async fn a_reopened_upload_that_expires_leaves_the_dataset_of_a_job_that_had_bee
 }
 
 #[tokio::test]
+async fn a_failed_jobs_dataset_goes_when_it_is_deleted_and_not_when_its_upload_is_closed_again() {
+    for is_closed_again in [false, true] {
+        let (cluster, part) = (Cluster::of(1), piece(1, 100));
+        let key = cluster.save_fully(Kind::Input, &part).await;
+        *cluster.world.input.lock().unwrap() = vec![part.name()];
+        cluster.world.has_failed.store(true, Relaxed);
+        collect(&cluster, Needed::Input { listing: None }).await;
+        if is_closed_again {
+            finalize_keeping_input(&cluster, 2).await;
+            assert!(has_all(&cluster, &[key]));
+        } else {
+            collect(&cluster, Needed::Nothing).await;
+            assert!(!cluster.dir(0).join(JOB.to_string()).exists());
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_dataset_stays_if_the_ledger_goes_back_between_two_questions() {
     let cluster = Cluster::of(1);
     let part = finalize_keeping_input(&cluster, 1).await[0];

@@ -172,6 +172,18 @@ async fn a_confirmation_gets_past_connections_that_were_dropped_in_silence() {
     assert!(asker.is_saved(JOB, Kind::Result, piece.name()).await, "no new connection was tried");
 }
 
+/// Expected to fail: see journal/bugs/write-waits-on-dropped-connections.md.
+#[tokio::test]
+#[should_panic(expected = "no new connection was tried")]
+async fn a_write_gets_past_connections_that_were_dropped_in_silence() {
+    let (cluster, absent) = (Cluster::of(3), Kind::Result.key(JOB, Hash::of(b"absent")));
+    assert_eq!(cluster.node(0).load(absent).await, Err(Error::Missing(absent)));
+    *cluster.world.dropped_connections.lock().unwrap() = cluster.world.connections.lock().unwrap().clone();
+    // The tasks that put the connections back into the pool share this thread, and run now.
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    cluster.node(0).save(JOB, Kind::Result, &piece(1, 100)).await.expect("no new connection was tried");
+}
+
 #[tokio::test]
 async fn missing_is_said_only_when_every_notary_says_so() {
     for (kind, _) in KINDS {
