@@ -1,12 +1,10 @@
-# A seal waits on a dropped connection
+# A seal waited on a dropped connection
 
-- **Status.** Open. It costs time, and nothing is lost.
-- **Found by** an independent record of clients' requests, in which a job stood for 30.3 s after the connections between hosts had been dropped in silence. Its limit is 30.
-  Both other notaries answered pings for most of that time, and `job explain` named two workers.
-- **Likely cause.** A slow `GET` to another notary is [sent again on a new connection](fetch-waits-on-dropped-connections.md). A `HEAD`, which confirms a copy, is not, and so waits for a lease (`store/src/peer.rs`).
-  The test shows that gap. The logs do not say which kind of request it was, and a `PUT` is not sent again either.
-- **A cure** would replace all kept connections when a ping fails on one and succeeds on a new one. That covers every kind of request, and the rule for `GET` could go.
-  Sending a `HEAD` twice would read a large object twice.
-- **Test.** `a_confirmation_gets_past_connections_that_were_dropped_in_silence`, which is expected to fail.
-
-The same logs show a cut-off notary that withdraws and rejoins four times a second. We have not looked into that.
+- **Found by** an independent record of clients' requests.
+- **How it showed:** A job stood for 30.3 s after the connections between hosts had been dropped in silence. Both other notaries answered pings for most of that time, and `job explain` named two workers.
+  The same logs show a cut-off notary that withdraws and rejoins four times a second. We have not looked into that.
+- **Cause:** A slow `GET` to another notary was [sent again on a new connection](fetch-waits-on-dropped-connections.md). A `HEAD`, which confirms a copy, was not. The logs do not say which kind of request it was.
+- **Fix:** A slow `HEAD` is sent again too. We had feared reading a large object twice, but only one request at a time is repeated, and it follows the first through the page cache.
+  A ping that times out also discards all kept connections. We had hoped that this alone would do, but a ping says nothing of the connection that another request occupies. So [a write that is under way still waits](write-waits-on-dropped-connections.md).
+- **Test:** `a_confirmation_gets_past_connections_that_were_dropped_in_silence`.
+- **Cost:** A confirmation that takes over 1.5 s may be hashed twice.
