@@ -7,7 +7,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex, Weak,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
@@ -28,7 +28,13 @@ struct Disk {
     dir: PathBuf,
     /// What writers have been promised, and the file system may not show yet.
     claimed_bytes: AtomicU64,
-    refusals: AtomicU64,
+    cache: Mutex<Option<Weak<dyn DiskCache>>>,
+}
+
+/// Files that use room which nobody else wants yet.
+pub trait DiskCache: Send + Sync {
+    /// Deletes files for as long as the disk `is_short`, and there are any.
+    fn give_way(&self, is_short: &dyn Fn() -> bool);
 }
 
 /// Room for a write that is under way. Drop it once the bytes are written.
@@ -42,12 +48,28 @@ impl DiskReserve {
         Self(Some(Arc::new(Disk {
             dir: dir.into(),
             claimed_bytes: AtomicU64::new(0),
-            refusals: AtomicU64::new(0),
+            cache: Mutex::default(),
         })))
+    }
+
+    /// Has `cache` give way before any [`claim`](Self::claim) fails. Its own writes must use [`claim_spare`](Self::claim_spare).
+    pub fn share_with(&self, cache: Weak<dyn DiskCache>) {
+        if let Some(disk) = &self.0 {
+            *disk.cache.lock().unwrap() = Some(cache);
+        }
     }
 
     /// Sets room aside for a write. It fails just as a full disk does, if the write would reach into the reserve.
     pub fn claim(&self, bytes: u64) -> io::Result<DiskClaim> {
+        self.claim_spare(bytes).or_else(|full| {
+            let cache = self.0.as_ref().and_then(|disk| disk.cache.lock().unwrap().as_ref()?.upgrade());
+            cache.ok_or(full)?.give_way(&|| !self.has_room(bytes));
+            self.claim_spare(bytes)
+        })
+    }
+
+    /// Like [`claim`](Self::claim), but nothing is deleted to make the room.
+    pub fn claim_spare(&self, bytes: u64) -> io::Result<DiskClaim> {
         let Some(disk) = self.0.as_ref().filter(|_| bytes > 0) else { return Ok(DiskClaim(None)) };
         // Claims are counted before the disk is read, so a write that ends in between counts twice, and never not at all.
         let counted = bytes.min(u64::MAX >> 20);
@@ -57,7 +79,6 @@ impl DiskReserve {
         let Ok(stats) = fs4::statvfs(&disk.dir) else { return Ok(claim) };
         let reserve_bytes = reserve_bytes(stats.total_space());
         if claimed_bytes + reserve_bytes > stats.available_space() {
-            disk.refusals.fetch_add(1, SeqCst);
             let why = format!(
                 "the disk is full: {bytes} more bytes would leave less than the {} MB that are kept for the ledger",
                 reserve_bytes / 1_000_000
@@ -65,11 +86,6 @@ impl DiskReserve {
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
         Ok(claim)
-    }
-
-    /// How many claims have failed so far. A cache on this disk should give way when that grows.
-    pub fn refusals(&self) -> u64 {
-        self.0.as_ref().map_or(0, |disk| disk.refusals.load(SeqCst))
     }
 
     /// Whether this much could be claimed now. Asking takes no room from other writers.
@@ -81,14 +97,12 @@ impl DiskReserve {
             <= stats.available_space()
     }
 
-    /// How much could be claimed now. It is `u64::MAX` if that is not known.
-    pub fn room_bytes(&self) -> u64 {
-        let Some((disk, Ok(stats))) = self.0.as_ref().map(|disk| (disk, fs4::statvfs(&disk.dir))) else {
-            return u64::MAX;
-        };
-        stats
-            .available_space()
-            .saturating_sub(disk.claimed_bytes.load(SeqCst) + reserve_bytes(stats.total_space()))
+    /// How much could be claimed now, if the system can say.
+    pub fn room_bytes(&self) -> Option<u64> {
+        let disk = self.0.as_ref()?;
+        let stats = fs4::statvfs(&disk.dir).ok()?;
+        let taken_bytes = disk.claimed_bytes.load(SeqCst) + reserve_bytes(stats.total_space());
+        Some(stats.available_space().saturating_sub(taken_bytes))
     }
 
     /// Whether the two are known to be of one file system.

@@ -21,7 +21,7 @@ mod token_bucket;
 mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
-pub use disk::{DiskClaim, DiskReserve};
+pub use disk::{DiskCache, DiskClaim, DiskReserve};
 pub use rate::{Link, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;

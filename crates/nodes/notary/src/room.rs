@@ -1,7 +1,7 @@
 //! A notary's part in granting room: it says how large its disk is, and asks before it stores anything that has no grant yet.
 
 use std::{
-    fs::Metadata,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -12,14 +12,17 @@ use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
 use assay_protocol::{Ask, Assignment, DISK_BLOCK_BYTES, Denial, Reply};
 use rand::seq::IteratorRandom;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
     Config,
     error::Error,
     jobs::{CLIENT_WAIT_MAX, OpenUpload, coordinator_timeout, unexpected_reply},
-    notary::{Notary, blocking},
+    notary::Notary,
 };
 
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
@@ -52,11 +55,17 @@ impl Notary {
 
     /// Keeps the ledger told of the size of the disk under `dir`, this notary's folder. It never returns.
     pub async fn keep_measuring(&self, dir: PathBuf) {
+        let mut disk_bytes = None;
+        let mut took_before = Duration::ZERO;
         loop {
             let began = Instant::now();
-            let disk_bytes = self.measure(&dir).await;
-            let took = began.elapsed();
-            if let Ok(disk_bytes) = disk_bytes {
+            let disk = self.store.disk_reserve();
+            if let Some(disk) = &disk {
+                disk_bytes = revised(disk_bytes, || self.measure(disk, &dir)).await;
+            }
+            // One slow walk may be a stall of the machine, which says nothing of the store's size.
+            let took = began.elapsed().min(std::mem::replace(&mut took_before, began.elapsed()));
+            if disk_bytes.is_some() || disk.is_none() {
                 let written_off = self.store.written_off().choose(&mut rand::rng());
                 let ask = Ask::Measured { disk_bytes, copies: self.store.all_copies(), written_off };
                 if self.asker.ask(&ask).await.is_ok() {
@@ -68,16 +77,13 @@ impl Notary {
     }
 
     /// What this notary's files take, and what it could still write. Its own writes leave that sum as it is.
-    async fn measure(&self, dir: &Path) -> Result<Option<u64>, Error> {
-        let Some(disk) = self.store.disk_reserve() else { return Ok(None) };
+    async fn measure(&self, disk: &DiskReserve, dir: &Path) -> Option<Measure> {
         let store = dir.join("store");
         let dir = if disk.is_on_same_disk(&self.disk) { dir.into() } else { store.clone() };
         let (forgotten, volume) = (self.forgotten.jobs(), self.store.clone());
-        blocking(move || {
-            // A file that is written or deleted during the walk is counted twice rather than not at all, so that a busy disk never
-            // seems to shrink.
+        let measure = move || {
             let unclaimed = DiskReserve::of(&dir);
-            let free_before = unclaimed.room_bytes();
+            let free_before = unclaimed.room_bytes()?;
             let walk = WalkDir::new(&dir).follow_links(true).same_file_system(true);
             let mut known = 0;
             let known_bytes = |entry: &DirEntry| {
@@ -89,13 +95,61 @@ impl Notary {
                 is_own(entry, &store, &forgotten)
                     && known_bytes(entry).inspect(|bytes| known += bytes).is_none()
             };
-            let entries = walk.into_iter().filter_entry(is_to_walk).flatten();
-            let files = entries.filter_map(|entry| entry.metadata().ok()).filter(Metadata::is_file);
-            let own: u64 = files.map(|file| file.len().next_multiple_of(DISK_BLOCK_BYTES)).sum();
-            Ok(Some((own + known).saturating_add(free_before.max(unclaimed.room_bytes()))))
-        })
-        .await
+            let (mut own, mut is_whole) = (0, true);
+            for entry in walk.into_iter().filter_entry(is_to_walk) {
+                match entry.and_then(|entry| entry.metadata()) {
+                    Ok(file) if file.is_file() => own += file.len().next_multiple_of(DISK_BLOCK_BYTES),
+                    Ok(_) => {}
+                    Err(error) => is_whole &= !may_hide_own_files(&error),
+                }
+            }
+            let free_after = unclaimed.room_bytes()?;
+            Some(Measure {
+                least_bytes: (own + known).saturating_add(free_before.min(free_after)),
+                most_bytes: (own + known).saturating_add(free_before.max(free_after)),
+                is_whole,
+            })
+        };
+        spawn_blocking(measure).await.ok()?
     }
+}
+
+/// What one walk shows of a disk's size. A file that is written or deleted meanwhile may be counted twice, or not at all.
+#[derive(Clone, Copy)]
+struct Measure {
+    least_bytes: u64,
+    most_bytes: u64,
+    /// Whether every file could be counted.
+    is_whole: bool,
+}
+
+impl Measure {
+    /// The size nearest to `bytes` that agrees with this measure.
+    fn nearest(self, bytes: u64) -> u64 {
+        bytes.clamp(self.least_bytes, if self.is_whole { self.most_bytes } else { u64::MAX })
+    }
+}
+
+/// Moves the `known` size of a disk only as far as two measures in a row demand. Room that seems to come and go would be granted
+/// though it is not there, or refused though it is.
+async fn revised<F: Future<Output = Option<Measure>>>(
+    known: Option<u64>,
+    mut measure: impl FnMut() -> F,
+) -> Option<u64> {
+    let Some(known) = known else { return Some(measure().await?.most_bytes) };
+    let nearest = |measure: Option<Measure>| measure.map_or(known, |measure| measure.nearest(known));
+    let first = nearest(measure().await);
+    if first == known {
+        return Some(known);
+    }
+    Some(nearest(measure().await).clamp(known.min(first), known.max(first)))
+}
+
+/// A file that has gone takes no room, and one that we may not see, as in `lost+found`, is another's.
+fn may_hide_own_files(error: &walkdir::Error) -> bool {
+    error
+        .io_error()
+        .is_some_and(|error| !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied))
 }
 
 /// The ledger has no grant for forgotten jobs, for what a restore has replaced, or for strangers on the store's disk. None of those
@@ -106,4 +160,35 @@ fn is_own(entry: &DirEntry, store: &Path, forgotten: &[JobId]) -> bool {
         return JobId::parse_whole(&name).is_some_and(|job| !forgotten.contains(&job));
     }
     !name.starts_with(Config::BEFORE_RESTORE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn between(least_bytes: u64, most_bytes: u64) -> Option<Measure> {
+        Some(Measure { least_bytes, most_bytes, is_whole: true })
+    }
+
+    async fn after(known: Option<u64>, measures: [Option<Measure>; 2]) -> Option<u64> {
+        let mut measures = measures.into_iter();
+        revised(known, || std::future::ready(measures.next().unwrap())).await
+    }
+
+    #[tokio::test]
+    async fn a_measure_that_fails_changes_nothing() {
+        assert_eq!(DiskReserve::of(Path::new("/no/such/disk")).room_bytes(), None);
+        assert_eq!(after(None, [None; 2]).await, None);
+        assert_eq!(after(Some(50), [None; 2]).await, Some(50));
+        let partial = Some(Measure { least_bytes: 10, most_bytes: 10, is_whole: false });
+        assert_eq!(after(Some(50), [partial; 2]).await, Some(50));
+    }
+
+    #[tokio::test]
+    async fn a_busy_disk_keeps_its_size_and_a_resized_one_does_not() {
+        assert_eq!(after(Some(50), [between(40, 70); 2]).await, Some(50));
+        assert_eq!(after(Some(50), [between(70, 70), between(30, 30)]).await, Some(50));
+        assert_eq!(after(Some(50), [between(900, 910), between(890, 900)]).await, Some(890));
+        assert_eq!(after(Some(50), [between(10, 20), between(10, 10)]).await, Some(20));
+    }
 }

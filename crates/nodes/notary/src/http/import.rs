@@ -16,6 +16,7 @@ mod patience;
 mod pattern;
 mod records;
 mod results;
+mod saving;
 pub mod side;
 mod source;
 mod spool;

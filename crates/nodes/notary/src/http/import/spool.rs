@@ -3,14 +3,14 @@
 //! A gzip file can be cut only from its start, and so can all the input of a user's pipeline. When such a task is asked for again,
 //! also after a restart, it reads these blocks, and fetches only the rest.
 //!
-//! Nothing depends on the spool. It never has more than the disk has free besides, and is emptied when any other write lacks room.
+//! Nothing depends on the spool. It never has more than the disk has free besides, and gives way before any other write is refused.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{
-        Arc, Weak,
+        Arc, RwLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -18,7 +18,7 @@ use std::{
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_limits::DiskReserve;
+use assay_limits::{DiskCache, DiskReserve};
 use bytes::Bytes;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -32,7 +32,8 @@ pub struct Spool {
     disk: DiskReserve,
     /// Each sweep counts it afresh.
     bytes: AtomicU64,
-    refusals_seen: AtomicU64,
+    /// Writers share it. A block that is being written has taken its room, and can be deleted only afterwards.
+    writing: RwLock<()>,
 }
 
 /// One task's part of the spool.
@@ -44,10 +45,14 @@ pub struct TaskSpool {
 
 impl Spool {
     pub fn start(notary: &Arc<Notary>) -> Arc<Self> {
-        let dir = notary.scratch.with_file_name("imports");
-        let spool =
-            Arc::new(Self { dir, disk: notary.disk.clone(), bytes: 0.into(), refusals_seen: 0.into() });
+        let spool = Self::new(notary.scratch.with_file_name("imports"), notary.disk.clone());
         tokio::spawn(spool.clone().keep_sweeping(Arc::downgrade(notary)));
+        spool
+    }
+
+    fn new(dir: PathBuf, disk: DiskReserve) -> Arc<Self> {
+        let spool = Arc::new(Self { dir, disk, bytes: 0.into(), writing: RwLock::default() });
+        spool.disk.share_with(Arc::<Self>::downgrade(&spool));
         spool
     }
 
@@ -58,7 +63,7 @@ impl Spool {
     async fn keep_sweeping(self: Arc<Self>, notary: Weak<Notary>) {
         loop {
             let spool = self.clone();
-            _ = spawn_blocking(move || spool.give_way()).await;
+            _ = spawn_blocking(move || spool.shrink(|bytes| !spool.disk.has_room(bytes))).await;
             sleep(SWEEP_EVERY).await;
             let Some(notary) = notary.upgrade() else { return };
             let dir = self.dir.clone();
@@ -73,17 +78,8 @@ impl Spool {
         }
     }
 
-    fn give_way(&self) {
-        let refusals = self.disk.refusals();
-        if self.refusals_seen.swap(refusals, Relaxed) < refusals {
-            self.shrink(|| 0);
-        } else {
-            self.shrink(|| self.disk.room_bytes());
-        }
-    }
-
     /// Deletes the newest blocks first, since a block is of use only after those before it.
-    fn shrink(&self, room_bytes: impl Fn() -> u64) {
+    fn shrink(&self, is_too_much: impl Fn(u64) -> bool) {
         let tasks = entries(&self.dir).into_iter().flat_map(|upload| entries(&upload));
         let describe = |path: PathBuf| {
             let found = fs::metadata(&path).ok()?;
@@ -92,11 +88,18 @@ impl Spool {
         let mut blocks: Vec<_> = tasks.flat_map(|task| entries(&task)).filter_map(describe).collect();
         blocks.sort();
         let mut total_bytes = blocks.iter().map(|(_, bytes, _)| bytes).sum();
-        while let Some((_, bytes, path)) = blocks.pop_if(|_| total_bytes > room_bytes()) {
+        while let Some((_, bytes, path)) = blocks.pop_if(|_| is_too_much(total_bytes)) {
             _ = fs::remove_file(path);
             total_bytes -= bytes;
         }
         self.bytes.store(total_bytes, Relaxed);
+    }
+}
+
+impl DiskCache for Spool {
+    fn give_way(&self, is_short: &dyn Fn() -> bool) {
+        let _no_writers = self.writing.write().unwrap();
+        self.shrink(|_| is_short());
     }
 }
 
@@ -117,11 +120,12 @@ impl TaskSpool {
         let Self { spool, dir } = self.clone();
         let path = self.path(file, offset);
         let write = move || -> io::Result<()> {
+            let _writing = spool.writing.read().unwrap();
             let bytes = block.len() as u64;
             if !spool.disk.has_room(spool.bytes.load(Relaxed) + 2 * bytes) {
                 return Ok(());
             }
-            let _claim = spool.disk.claim(bytes)?;
+            let _claim = spool.disk.claim_spare(bytes)?;
             spool.bytes.fetch_add(bytes, Relaxed);
             fs::create_dir_all(dir)?;
             let mut file = File::create(path)?;
@@ -152,25 +156,19 @@ mod tests {
     #[tokio::test]
     async fn a_torn_block_is_not_read_and_the_last_blocks_give_way_to_the_store() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Arc::new(Spool {
-            dir: dir.path().into(),
-            disk: DiskReserve::of(dir.path()),
-            bytes: 0.into(),
-            refusals_seen: 0.into(),
-        });
+        let spool = Spool::new(dir.path().into(), DiskReserve::of(dir.path()));
         let task = spool.of_task(JobId(1), Hash([1; 32]));
         let block = Bytes::from(vec![7; 1000]);
         for offset in [0, 1000, 2000] {
             task.keep(0, offset, block.clone()).await;
         }
-        spool.shrink(|| 2500);
+        spool.shrink(|bytes| bytes > 2500);
         assert_eq!(task.load(0, 2000).await, None);
         assert_eq!(task.load(0, 1000).await, Some(block));
         File::options().write(true).open(task.path(0, 1000)).unwrap().set_len(500).unwrap();
         assert_eq!(task.load(0, 1000).await, None);
-        spool.give_way();
+        drop(spool.disk.claim(1).unwrap());
         assert!(task.load(0, 0).await.is_some() && spool.disk.claim(u64::MAX).is_err());
-        spool.give_way();
         assert_eq!(task.load(0, 0).await, None);
     }
 }

@@ -1,7 +1,6 @@
 //! Running one task of an import, or finding that it has been done.
 
 use std::{
-    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
@@ -12,12 +11,12 @@ use assay_api::{
     notary::{ImportTask, ImportWork, Imported, PART_BYTES_MAX, RESULT_SCHEME},
     signed_url::{is_signed, without_signature},
 };
-use assay_commitment::{Hash, Piece, PieceRef, Signed};
-use assay_dataflow::{JobId, PARTS_MAX};
+use assay_commitment::{Hash, Piece, Signed};
+use assay_dataflow::JobId;
 use assay_program::{CutError, CutOptions, Growth, shown_name};
 use assay_protocol::StorageAck;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{runtime::Handle, sync::mpsc, time::sleep};
 
 use super::{
     Updates, checksum,
@@ -25,6 +24,7 @@ use super::{
     lanes::Lane,
     records::{self, TaskOutput, TaskRecord},
     results::Results,
+    saving::save_all,
     source::{Source, SourceFailure},
 };
 use crate::{
@@ -34,9 +34,6 @@ use crate::{
     notary::blocking,
 };
 
-/// A part that is being saved waits for disks and peers, so small ones are saved side by side.
-const SAVES_AT_ONCE_MAX: usize = 32;
-const SAVING_BYTES_MAX: usize = PART_BYTES_MAX as usize;
 const CONFIRMATIONS_AT_ONCE: usize = 4;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 const REFUSED_BYTES_MAX: u64 = 8 * PART_BYTES_MAX;
@@ -191,31 +188,28 @@ impl Task {
         let files: Vec<_> = (0..downloads.sources().len()).map(input_file).collect();
         let (cut, mut parts) = mpsc::channel(1);
         let options = self.cutting;
+        let runtime = Handle::current();
         let cutting = blocking(move || {
-            let stopped = |_| io::Error::other("the import has stopped");
-            let emit = |place, part| cut.blocking_send((place, Piece::from_bytes(part))).map_err(stopped);
+            let stopped = || io::Error::other("the import has stopped");
+            let emit = |place, part| {
+                cut.blocking_send((place, Piece::from_bytes(part))).map_err(|_| stopped())?;
+                // The next part takes no memory until this one is being saved.
+                runtime.block_on(cut.reserve()).map(drop).map_err(|_| stopped())
+            };
             Ok(program.cut(&files, &options, &emit))
         });
-        let save = |(number, (place, part)): (usize, (_, Piece))| async move {
-            let name = part.name();
-            if number >= PARTS_MAX as usize || name.bytes > PART_BYTES_MAX {
-                return Err(Error::Invalid(format!("the input does not fit {PARTS_MAX} parts of this size")));
-            }
+        let save = |part| async move {
             _ = updates.send(Imported::Part(self.save(part).await?)).await;
-            Ok((place, name))
+            Ok(())
         };
-        let saving = async {
-            let at_once = (SAVING_BYTES_MAX / options.part_bytes).min(SAVES_AT_ONCE_MAX);
-            let parts = stream::poll_fn(move |context| parts.poll_recv(context));
-            parts.enumerate().map(save).buffer_unordered(at_once).try_collect::<BTreeMap<_, PieceRef>>().await
-        };
+        let saving = save_all(stream::poll_fn(move |context| parts.poll_recv(context)), save);
         // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
         let (parts, files) = tokio::try_join!(saving, cutting).map_err(keeping_parts)?;
         if matches!(files, Ok(_) | Err(CutError::Malformed { .. })) {
             downloads.check_streams().await;
         }
         let warnings = std::mem::take(&mut *warnings.lock().unwrap());
-        Ok(TaskOutput { parts: parts.into_values().collect(), files: files.map_err(cut_problem)?, warnings })
+        Ok(TaskOutput { parts, files: files.map_err(cut_problem)?, warnings })
     }
 
     async fn save(&self, part: Piece) -> Result<Signed<StorageAck>, Error> {
