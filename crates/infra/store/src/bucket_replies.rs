@@ -4,7 +4,7 @@ use assay_web_client::Pause;
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use reqwest::{
     Method, StatusCode,
-    header::{CONTENT_LENGTH, CONTENT_RANGE, HeaderMap, HeaderName, HeaderValue, LAST_MODIFIED, RANGE},
+    header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderMap, HeaderName, HeaderValue, LAST_MODIFIED, RANGE},
 };
 use tokio::time::Instant;
 
@@ -56,6 +56,7 @@ impl HttpService for TolerantClient {
         if !reads_object || !response.status().is_success() {
             return Ok(response);
         }
+        drop_unreadable(response.headers_mut());
         let wanted = text(request.headers(), RANGE).and_then(|range| bounds(range.strip_prefix("bytes=")?));
         let stated = text(response.headers(), CONTENT_LENGTH).and_then(|bytes| bytes.parse().ok());
         let bytes = match stated.or_else(|| bytes_in_range(response.headers())) {
@@ -82,6 +83,14 @@ impl HttpService for TolerantClient {
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name)?.to_str().ok()
+}
+
+/// `object_store` refuses a whole reply for one accented letter in an object's metadata, which nothing here reads.
+fn drop_unreadable(headers: &mut HeaderMap) {
+    let unreadable = headers.iter().filter(|(name, value)| *name != ETAG && value.to_str().is_err());
+    for name in Vec::from_iter(unreadable.map(|(name, _)| name.clone())) {
+        headers.remove(name);
+    }
 }
 
 fn set(response: &mut HttpResponse, name: HeaderName, text: String) {

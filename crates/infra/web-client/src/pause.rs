@@ -36,9 +36,11 @@ impl Pause {
         Self { until: Instant::now().into(), longest }
     }
 
-    /// How long a reply asks its client to wait before it tries again, if it does.
+    /// How long a reply asks its client to wait before it tries again, if it does. Some servers add the header to every error,
+    /// and no wait brings a file that is not there.
     pub fn asked_by(status: StatusCode, headers: &HeaderMap) -> Option<Duration> {
-        if !status.is_client_error() && !status.is_server_error() {
+        let is_final = [StatusCode::UNAUTHORIZED, StatusCode::NOT_FOUND, StatusCode::GONE].contains(&status);
+        if is_final || !status.is_client_error() && !status.is_server_error() {
             return None;
         }
         let text = |name| headers.get(name)?.to_str().ok();
@@ -101,6 +103,7 @@ mod tests {
         assert_eq!(["0", "Sat, 05 Nov 1994 08:49:37 GMT"].map(asked), [Some(PAUSE_MIN); 2]);
         assert_eq!(asked("soon"), None);
         assert_eq!(Pause::asked_by(StatusCode::OK, &headers("30")), None);
+        assert_eq!(Pause::asked_by(StatusCode::NOT_FOUND, &headers("30")), None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,10 +3,12 @@
 //! The client has the files listed once, divides that list into [tasks](ImportTask), and gives each to any notary. A finished
 //! task is recorded with the upload, so asking for it again costs no download.
 
+use std::{fmt, marker::PhantomData};
+
 use assay_commitment::{Hash, PieceRef, Signed};
 use assay_program::{InputShare, InputSummary, Sha256};
 use assay_protocol::StorageAck;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{FileList, Problem};
 
@@ -23,9 +25,18 @@ pub fn in_result(name: &str) -> Option<(&str, &str)> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportQuery {
     /// In the order of the input.
+    #[serde(deserialize_with = "bounded")]
     pub urls: Vec<String>,
     /// The asker's capability to download each result that they name.
+    #[serde(deserialize_with = "bounded")]
     pub capabilities: Vec<String>,
+}
+
+impl ImportQuery {
+    /// No list in a request is longer. The names and summaries of this many files take about 50 MB.
+    pub const FILES_MAX: usize = 200_000;
+    /// How the parser refuses a longer one.
+    pub const TOO_LONG: &str = "a list is too long";
 }
 
 /// A side input that lies in a result.
@@ -36,6 +47,7 @@ pub struct SideImport {
     /// Whether it is decompressed.
     pub inflate: bool,
     /// As in an [`ImportQuery`].
+    #[serde(deserialize_with = "bounded")]
     pub capabilities: Vec<String>,
 }
 
@@ -94,6 +106,7 @@ pub struct Measured {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportTask {
     /// What it reads.
+    #[serde(deserialize_with = "bounded")]
     pub files: Vec<RemoteFile>,
     /// What it does with them.
     pub work: ImportWork,
@@ -102,6 +115,7 @@ pub struct ImportTask {
     /// How the parts of a file of unknown size grow: `one_in` and `bytes_max` of each [`Growth`](assay_program::Growth).
     pub growth: [(u64, u64); 2],
     /// As in an [`ImportQuery`].
+    #[serde(deserialize_with = "bounded")]
     pub capabilities: Vec<String>,
 }
 
@@ -160,4 +174,30 @@ pub enum Imported {
     /// The last line of a failure. A task's cause is `invalid` only if a file is malformed, and `not-found` if a file's server
     /// answers, but keeps failing to send it.
     Failed(Problem),
+}
+
+/// Parses a request's list. An item may take ten times its text's memory, so the text's length is no bound.
+fn bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+    struct Items<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Items<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+            let mut items = Vec::new();
+            while let Some(item) = list.next_element()? {
+                if items.len() == ImportQuery::FILES_MAX {
+                    return Err(de::Error::custom(ImportQuery::TOO_LONG));
+                }
+                items.push(item);
+            }
+            Ok(items)
+        }
+    }
+
+    deserializer.deserialize_seq(Items(PhantomData))
 }

@@ -1,5 +1,7 @@
 //! Imports from a bucket or an archive that misbehaves.
 
+mod costs;
+mod false_replies;
 mod replies;
 mod results;
 mod resuming;

@@ -13,7 +13,6 @@ mod download;
 mod lanes;
 mod listing;
 mod patience;
-mod pattern;
 mod records;
 mod results;
 mod saving;
@@ -25,9 +24,10 @@ mod task;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use assay_api::{
-    Cause, Problem,
+    Cause, Problem, Submission,
     notary::{ImportQuery, Imported},
 };
+use assay_program::shown_name;
 use axum::{
     body::Body,
     extract::State,
@@ -49,11 +49,14 @@ use self::{
     task::{RefusedParts, Task},
 };
 use super::{Measuring, NotaryApi, Uploading, invalid};
-use crate::notary::Notary;
+use crate::notary::{Notary, blocking};
 
 const UPDATES_QUEUED_MAX: usize = 4;
 /// Room for 100,000 signed URLs.
 const REQUEST_BYTES_MAX: usize = 80 << 20;
+/// No longer one can be sent to a server.
+const URL_BYTES_MAX: usize = 64 << 10;
+const TOO_MANY_URLS: &str = "the list of URLs is too long; share it among sources of `assay job open`";
 /// A request may take this long for each MiB, so a client needs 140 kbit/s.
 const REQUEST_WAIT_PER_MIB: Duration = Duration::from_secs(60);
 
@@ -85,6 +88,7 @@ pub async fn size(
 ) -> Result<Response, Problem> {
     let lane = api.imports.lanes.take(submitter.clone(), None).await;
     let ImportQuery { urls, capabilities } = read_request(body).await?;
+    check_urls(urls.iter())?;
     let results = Results::allowed_by(&api, &submitter, &capabilities).await?;
     Ok(respond(|updates| async move {
         let _lane = lane;
@@ -103,18 +107,31 @@ pub async fn start(
 }
 
 /// A list of URLs may be large. So it is read only by the holder of a lane, who may not be slow about it.
-async fn read_request<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+async fn read_request<T: DeserializeOwned + Send + 'static>(body: Body) -> Result<T, Problem> {
     let (mut chunks, mut json, began) = (body.into_data_stream(), Vec::new(), Instant::now());
     let deadline = |bytes: usize| began + REQUEST_WAIT_PER_MIB * (1 + (bytes >> 20) as u32);
     let too_slow = |_| Cause::Unavailable.because("the list of URLs came too slowly");
     while let Some(chunk) = timeout_at(deadline(json.len()), chunks.next()).await.map_err(too_slow)? {
         json.extend_from_slice(&chunk.map_err(|why| Cause::Unavailable.because(why))?);
         if json.len() > REQUEST_BYTES_MAX {
-            return Err(invalid("the list of URLs is too long; share it among sources of `assay job open`"));
+            return Err(invalid(TOO_MANY_URLS));
         }
     }
-    serde_json::from_slice(&json)
-        .map_err(|why| invalid(format!("the request is malformed at byte {}", why.column())))
+    blocking(move || Ok(serde_json::from_slice(&json))).await?.map_err(|why| {
+        // The parser's own words may quote a secret.
+        if why.to_string().starts_with(ImportQuery::TOO_LONG) {
+            return invalid(TOO_MANY_URLS);
+        }
+        invalid(format!("the request is malformed at byte {}", why.column()))
+    })
+}
+
+/// Refuses what no job could read, before it costs anything more.
+fn check_urls<'a>(urls: impl Iterator<Item = &'a String> + Clone) -> Result<(), Problem> {
+    if urls.clone().any(|url| url.len() > URL_BYTES_MAX) {
+        return Err(invalid(format!("a URL has over {URL_BYTES_MAX} bytes")));
+    }
+    Submission::check_file_names(urls.map(|url| shown_name(url)))
 }
 
 /// Sends the updates of `work`, and then its outcome. It is dropped if the client goes.
@@ -133,4 +150,15 @@ fn respond<F: Future<Output = Result<Imported, Problem>> + Send + 'static>(
         Ok::<_, Infallible>(serde_json::to_string(&update).expect("an update always serializes") + "\n")
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_request_is_refused_before_it_takes_many_times_its_size() {
+    let many = serde_json::to_string(&vec![""; ImportQuery::FILES_MAX + 1]).unwrap();
+    for (urls, capabilities) in [(many.as_str(), "[]"), ("[]", &many)] {
+        let body = format!(r#"{{"urls": {urls}, "capabilities": {capabilities}}}"#);
+        assert_eq!(read_request::<ImportQuery>(body.into()).await.err(), Some(invalid(TOO_MANY_URLS)));
+    }
+    assert!(check_urls([format!("https://a/b?{}", "&".repeat(URL_BYTES_MAX))].iter()).is_err());
 }

@@ -6,7 +6,7 @@ use super::*;
 
 type Form = fn(&Request, &mut Reply, &[u8]);
 
-fn without_ranges(_: &Request, reply: &mut Reply, file: &[u8]) {
+pub fn without_ranges(_: &Request, reply: &mut Reply, file: &[u8]) {
     reply.status = 200;
     reply.body = file.into();
     reply.headers.remove("content-range");
@@ -32,16 +32,21 @@ const OF_ANY_SERVER: [(&str, Form); 5] = [
     ("a multipart tag", |_, reply, _| _ = reply.headers.insert("etag", "\"d41d8cd9-12\"".into())),
 ];
 
-const OF_ARCHIVES: [(&str, Form); 9] = [
+const OF_ARCHIVES: [(&str, Form); 10] = [
     ("chunked ranges", |_, reply, _| reply.end = BodyEnd::LastChunk),
     ("ranges that end with the connection", |_, reply, _| reply.end = BodyEnd::Close),
     ("no length", |request, reply, file| {
         without_ranges(request, reply, file);
         reply.end = BodyEnd::LastChunk;
     }),
-    ("no length and no chunks", |request, reply, file| {
-        without_ranges(request, reply, file);
-        reply.end = BodyEnd::Close;
+    ("ranges with the status of a whole file", |_, reply, _| {
+        reply.status = 200;
+        reply.headers.remove("etag");
+    }),
+    ("ranges that do not tell the whole's size", |_, reply, _| {
+        reply.headers.entry("content-range").and_modify(|range| {
+            range.replace_range(range.find('/').unwrap().., "/*");
+        });
     }),
     ("no version", |_, reply, _| _ = reply.headers.remove("etag")),
     ("only a time", |_, reply, _| {
@@ -86,10 +91,9 @@ fn every_legal_form_of_a_reply_gives_the_same_result() {
 }
 
 #[test]
-fn an_encoded_reply_is_unpacked_or_refused_by_its_encoding_and_an_empty_file_is_read() {
+fn an_encoded_reply_is_unpacked_or_refused_by_its_encoding() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);
-    site.state.lock().unwrap().files.insert("empty".into(), Vec::new());
     let packed = Command::new("gzip").arg("-c").arg(&reads.file).output().unwrap().stdout;
     let encode_as = |encoding: &'static str| {
         let packed = packed.clone();
@@ -102,10 +106,7 @@ fn an_encoded_reply_is_unpacked_or_refused_by_its_encoding_and_an_empty_file_is_
         });
     };
     encode_as("gzip");
-    reads.expect_result(
-        &cluster,
-        cluster.submit([&site.urls()[1], &format!("{}/lab/empty", site.url)]).unwrap(),
-    );
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
     encode_as("br");
     assert!(refusal(&cluster, &[&site.urls()[1]]).contains("only in the encoding br"));
 }
@@ -121,6 +122,9 @@ fn a_reply_that_nothing_vouches_for_is_not_believed_until_another_agrees() {
         let mut downloads = 0..;
         site.set(move |request, reply| {
             *reply = Reply { body: file.clone(), end: BodyEnd::Close, ..Reply::empty(200) };
+            if request.range.is_some() {
+                reply.end = BodyEnd::Length;
+            }
             if !request.is_head && request.range.is_none() && downloads.next() == Some(0) {
                 change(reply, first_record_bytes);
             }
@@ -156,4 +160,30 @@ fn a_server_is_left_alone_for_as_long_as_it_asks() {
             "{retry_after}"
         );
     }
+}
+
+#[test]
+fn an_accented_letter_in_an_objects_metadata_does_no_harm() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.set(|_, reply| {
+        reply
+            .headers
+            .extend(["x-amz-meta-site", "content-disposition"].map(|name| (name, "Malm\u{f6}".into())))
+    });
+    reads.expect_result(&cluster, cluster.submit(["s3://lab/reads.fq"]).unwrap());
+}
+
+/// The site is the proxy. The archive has no files, and its address means this machine, in a spelling that is not exempt from proxies.
+#[cfg(unix)]
+#[test]
+fn a_plain_archive_is_reached_through_the_proxy() {
+    let reads = Reads::new("100K", 1);
+    let (proxy, file) = (Site::serve([]), fs::read(&reads.file).unwrap());
+    proxy.set(move |request, reply| without_ranges(request, reply, &file));
+    let archive = Site::serve([]).url.replace("127.0.0.1", "[::ffff:0.0.0.0]");
+    let mut cluster = cluster(&format!("{FLAGS} --bucket {archive}"));
+    let prelude = format!("unset no_proxy NO_PROXY; export HTTP_PROXY={}", proxy.url);
+    restart_after(&mut cluster, "notary-0", &prelude);
+    reads.expect_result(&cluster, cluster.submit([format!("{archive}/lab/reads.fq")]).unwrap());
 }

@@ -102,3 +102,34 @@ fn a_pipelines_finished_samples_are_not_fetched_again() {
         ["a\n", "b\n"]
     );
 }
+
+#[test]
+fn each_file_of_a_folder_that_is_a_side_input_is_decompressed_by_itself() {
+    let cluster = cluster(FLAGS);
+    let dir = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| fs::write(dir.path().join(name), text).unwrap();
+    write("k.c", KERNELS);
+    Command::new(BUILD).arg(dir.path().join("k.c")).succeed().unwrap();
+    for name in ["a", "b", "c"] {
+        write(name, &format!("{name}\n"));
+    }
+    Command::new("gzip").arg(dir.path().join("b")).succeed().unwrap();
+    let stage = "module = 'k.wasm', files = ['out/{}']";
+    let input = "input = { split = 'file', inflate = false }";
+    write("copy.toml", &format!("{input}\nstage = [{{ name = 'copy', tasks = 'samples', {stage} }}]"));
+    write(
+        "side.toml",
+        &format!("stage = [{{ name = 'side', tasks = 1, side_inputs = ['job:first/out'], {stage} }}]"),
+    );
+    let run = |line: &str| {
+        let mut submit = cluster.command(["job", "submit", "--json"]);
+        let job = submit.args(line.split(' ')).current_dir(&dir).json::<assay_api::Acknowledged>().unwrap();
+        cluster.wait(job.id).unwrap().id
+    };
+    run("--name first --pipeline copy.toml a b.gz c");
+    let job = run("--pipeline side.toml");
+    assert_eq!(fs::read(fetch(&cluster, job).join("out/0000000")).unwrap(), b"a\nb\nc\n");
+    let raw = ["a", "b.gz", "c"].map(|name| fs::read(dir.path().join(name)).unwrap()).concat();
+    let receipt = block_on(cluster.client().receipt(job)).unwrap().receipt;
+    assert_eq!(receipt.program_files[1].sha256, assay_program::Sha256::of(&raw));
+}

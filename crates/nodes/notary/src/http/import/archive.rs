@@ -7,6 +7,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -23,11 +24,15 @@ use super::source::{Reply, SourceFailure};
 
 /// As many as browsers follow.
 const REDIRECTS_MAX: usize = 20;
+/// How long a server may say that it is busy. It covers a weekend's maintenance.
+const BUSY_WAIT_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
 
-/// The base URLs that may be read, and a client that goes nowhere else.
+/// The base URLs that may be read, and clients that go nowhere else.
 pub struct Archives {
     bases: Arc<[Url]>,
     client: Client,
+    /// For a URL that may have a secret in it.
+    private_client: Client,
     /// Until when each site has asked to be left alone. That holds for all imports, since it limits our address.
     pauses: Mutex<BTreeMap<String, Arc<Pause>>>,
 }
@@ -48,26 +53,9 @@ impl Archives {
             Ok(url)
         };
         let bases: Arc<[Url]> = bases.iter().map(parse).collect::<anyhow::Result<_>>()?;
-        let allowed = bases.clone();
-        let redirects = redirect::Policy::custom(move |attempt| {
-            if attempt.previous().len() <= REDIRECTS_MAX && is_under(&allowed, attempt.url()) {
-                attempt.follow()
-            } else {
-                attempt.stop()
-            }
-        });
-        // `Referer` would give a URL's secret to the server that it redirects to.
-        let mut client = assay_web_client::builder(Traffic::Private)
-            .redirect(redirects)
-            .referer(false)
-            .connect_timeout(LEASE)
-            .read_timeout(LEASE);
-        if !bases.iter().any(|base| base.scheme() == "https") {
-            // A host may have no certificate authorities installed, and then needs none.
-            client = client.tls_certs_only([]);
-        }
         Ok(Self {
-            client: client.build().context("cannot set up a client for the archives")?,
+            client: client_within(bases.clone(), Traffic::Public)?,
+            private_client: client_within(bases.clone(), Traffic::Private)?,
             bases,
             pauses: Mutex::default(),
         })
@@ -97,7 +85,12 @@ impl ArchivedFile {
             // A store's signature covers the method too, some servers know no HEAD, and some give it a length of zero.
             _ => {}
         }
-        Ok(describe(&self.send(Method::GET, Some(0..1)).await?))
+        let mut found = describe(&self.send(Method::GET, Some(0..1)).await?);
+        if found.0 == Some(1) {
+            // Some servers send a range as if it were the whole file.
+            found = describe(&self.send(Method::GET, None).await?);
+        }
+        if found.0 == Some(0) { Err(SourceFailure::Empty) } else { Ok(found) }
     }
 
     /// Whether an answer to HEAD shows this very version.
@@ -107,7 +100,12 @@ impl ArchivedFile {
 
     /// Asks for a range of the version that was `listed`, or for all of it.
     pub async fn open(&self, listed: &RemoteFile, range: Option<Range<u64>>) -> Result<Reply, SourceFailure> {
-        let response = self.send(Method::GET, range).await?;
+        let mut response = self.send(Method::GET, range.clone()).await?;
+        // Only the size of the whole shows where in the file a reply belongs, and that the file ends where it was said to.
+        if range.is_some() && describe(&response).0 != listed.bytes {
+            drop(response);
+            response = self.send(Method::GET, None).await?;
+        }
         check_version(&response, listed)?;
         let range = match response.status() {
             StatusCode::PARTIAL_CONTENT => Some(sent_range(&response).ok_or(SourceFailure::WrongRange)?),
@@ -127,9 +125,12 @@ impl ArchivedFile {
             return Err(SourceFailure::Busy {
                 why: "the server has asked us to wait".into(),
                 pause: pause.left(),
+                longest: BUSY_WAIT_MAX,
             });
         }
-        let mut request = self.archives.client.request(method, self.url.clone());
+        let Archives { client, private_client, .. } = &*self.archives;
+        let client = if may_have_a_secret(&self.url) { private_client } else { client };
+        let mut request = client.request(method, self.url.clone());
         if let Some(Range { start, end }) = range {
             request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
         }
@@ -139,18 +140,43 @@ impl ArchivedFile {
             return check_encoding(&response).map(|()| response);
         }
         let why = format!("the server answers {status}");
-        let is_busy = pause.heed(status, response.headers())
-            || [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&status);
+        let asks_to_wait = pause.heed(status, response.headers());
         Err(match status {
-            _ if is_busy => SourceFailure::Busy { why, pause: pause.left() },
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                SourceFailure::Busy { why, pause: pause.left(), longest: BUSY_WAIT_MAX }
+            }
+            _ if asks_to_wait => SourceFailure::Busy { why, pause: pause.left(), longest: Pause::PATIENCE },
             _ if is_denial(status, self.url.as_str()) => SourceFailure::Denied(why),
-            StatusCode::NOT_FOUND | StatusCode::GONE => SourceFailure::Absent(why),
+            StatusCode::REQUEST_TIMEOUT => SourceFailure::Passing(why),
+            _ if status.is_client_error() => SourceFailure::Absent(why),
             _ if status.is_redirection() => {
                 SourceFailure::Absent("it redirects to a site that is not allowed".into())
             }
             _ => SourceFailure::Passing(why),
         })
     }
+}
+
+fn client_within(bases: Arc<[Url]>, traffic: Traffic) -> anyhow::Result<Client> {
+    // `Referer` would give a URL's secret to the server that it redirects to.
+    let mut client =
+        assay_web_client::builder(traffic).referer(false).connect_timeout(LEASE).read_timeout(LEASE);
+    if !bases.iter().any(|base| base.scheme() == "https") {
+        // A host may have no certificate authorities installed, and then needs none.
+        client = client.tls_certs_only([]);
+    }
+    let redirects = redirect::Policy::custom(move |attempt| {
+        if attempt.previous().len() <= REDIRECTS_MAX && is_under(&bases, attempt.url()) {
+            attempt.follow()
+        } else {
+            attempt.stop()
+        }
+    });
+    client.redirect(redirects).build().context("cannot set up a client for the archives")
+}
+
+fn may_have_a_secret(url: &Url) -> bool {
+    url.query().is_some() || !url.username().is_empty() || url.password().is_some()
 }
 
 /// The size and version of the whole file.
@@ -290,6 +316,12 @@ mod tests {
             find(&archives, &format!("{base}file?token=secret")).await.unwrap().1.version.tag.unwrap(),
             "false"
         );
+    }
+
+    #[test]
+    fn a_query_a_user_or_a_password_is_kept_from_proxies() {
+        let urls = ["http://a/b", "http://a/b?c", "http://token@a/b", "http://:word@a/b"];
+        assert_eq!(urls.map(|url| may_have_a_secret(&Url::parse(url).unwrap())), [false, true, true, true]);
     }
 
     #[test]

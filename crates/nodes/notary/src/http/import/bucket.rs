@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use assay_api::{
-    Cause, Problem,
-    notary::{FileVersion, RemoteFile},
+    Cause, Problem, Submission,
+    notary::{FileVersion, KeyPattern, RemoteFile},
 };
 use assay_store::ODD_KEY_MARK;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -12,7 +12,6 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Pa
 
 use super::{
     listing::{FILES_MAX, LOOKUPS_AT_ONCE},
-    pattern::KeyPattern,
     source::{Reply, SourceFailure},
 };
 use crate::http::invalid;
@@ -29,20 +28,52 @@ pub struct BucketObject {
 /// The objects that `key` stands for now in the bucket called `name`, in the order of their keys.
 pub async fn find(bucket: &dyn ObjectStore, name: &str, key: &str) -> Result<Vec<RemoteFile>, Problem> {
     let url = &format!("s3://{name}/{key}");
-    // Some servers leave tags out of their listings, and times out of their ranges.
-    let with_tag = async |listed: ObjectMeta| match listed.e_tag {
-        Some(_) => Ok(listed),
-        None => bucket.head(&listed.location).await,
-    };
-    let lookups: Vec<_> = list(bucket, url, key).await?.into_iter().map(with_tag).collect();
-    let objects = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect::<Vec<_>>().await;
-    let objects = objects.map_err(|why| Cause::Unavailable.because(format!("{url}: {why}")))?;
+    // This also bounds the cost of matching a pattern.
+    Submission::check_file_names([url].into_iter())?;
+    let listed = list(bucket, url, key).await?;
+    let url_of = |object: &ObjectMeta| format!("s3://{name}/{}", object.location);
+    Submission::check_file_names(listed.iter().map(url_of))?;
+    let lookups = stream::iter(listed).map(|object| confirmed(bucket, url_of(&object), object));
+    let objects: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     let describe = |object: &ObjectMeta| RemoteFile {
-        url: format!("s3://{name}/{}", object.location),
+        url: url_of(object),
         bytes: Some(object.size),
         version: version_of(object),
     };
     Ok(objects.iter().map(describe).collect())
+}
+
+/// Asks the object itself for what a listing leaves in doubt. Any size but zero is checked by the object's download.
+async fn confirmed(
+    bucket: &dyn ObjectStore,
+    url: String,
+    mut object: ObjectMeta,
+) -> Result<ObjectMeta, Problem> {
+    let unavailable = |why| Cause::Unavailable.because(format!("{url}: {why}"));
+    // Some servers leave tags out of their listings, and times out of their ranges.
+    if object.e_tag.is_none() {
+        object = bucket.head(&object.location).await.map_err(unavailable)?;
+    }
+    // Swift lists a large object by its empty manifest, and some servers give every HEAD a length of zero.
+    if object.size == 0 {
+        let reply = bucket.get(&object.location).await.map_err(unavailable)?;
+        let sent = reply.meta.clone();
+        if sent.size > 0 {
+            object = sent;
+        } else {
+            let has_bytes = reply.into_stream().try_any(|chunk| future::ready(!chunk.is_empty()));
+            // A gateway's empty page has no tag.
+            if has_bytes.await.map_err(unavailable)? || sent.e_tag.is_none() {
+                return Err(invalid(format!("{url}: {}", SourceFailure::Empty)));
+            }
+        }
+    }
+    if !version_of(&object).is_known() {
+        return Err(invalid(format!(
+            "{url}: the server would not say if it changed, so this may be an error page"
+        )));
+    }
+    Ok(object)
 }
 
 impl BucketObject {
@@ -70,7 +101,11 @@ impl BucketObject {
             range = None;
             reply = get(None).await;
         }
-        let reply = reply.map_err(failure)?;
+        let reply = reply.map_err(|error| match failure(error) {
+            // The library says so in words of every request that has failed. Any other error is about a reply that came.
+            SourceFailure::Passing(why) if !why.contains("Error performing ") => SourceFailure::Absent(why),
+            failure => failure,
+        })?;
         // Some servers and proxies ignore the condition.
         if !is_version(&reply.meta, listed) {
             return Err(SourceFailure::Changed);

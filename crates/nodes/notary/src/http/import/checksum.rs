@@ -11,36 +11,42 @@ use std::{
 };
 
 use assay_commitment::Hash;
-use assay_dataflow::JobId;
 use assay_program::{InputSummary, PartialSha256};
-use assay_store::Store;
 
 use super::{
     download::{Downloads, Reader},
     records,
 };
-use crate::{error::Error, notary::blocking};
+use crate::{
+    error::Error,
+    jobs::OpenUpload,
+    notary::{Notary, blocking},
+};
 
 /// It fits in a core's cache.
 const HASHED_AT_ONCE_BYTES: usize = 256 << 10;
 /// About what a download fetches ahead of its reader.
 const STRETCH_BYTES: u64 = 32 << 20;
+/// Each step costs an entry in the ledger and a write to the store.
+const STEP_BYTES_MIN: u64 = 1 << 20;
 
 pub async fn hash(
-    store: &Store,
-    upload: JobId,
+    notary: &Notary,
+    upload: &OpenUpload,
     task: Hash,
     downloads: &Arc<Downloads>,
     steps: u16,
 ) -> Result<InputSummary, Error> {
     let file = downloads.input_file(0);
     let bytes = file.bytes().unwrap_or(0);
-    let end_of_step = |start: u64| bytes.min(start.saturating_add(bytes.div_ceil(steps.into())));
+    let step_bytes = bytes.div_ceil(steps.into()).max(STEP_BYTES_MIN);
+    let end_of_step = |start: u64| bytes.min(start.saturating_add(step_bytes));
     let name_at = |offset: u64| Hash::of_value("assay import checksum", &(task, offset));
     let mut sha256 = PartialSha256::default();
     let mut offset = 0;
     while offset < bytes
-        && let Some(state) = records::find::<Vec<u8>>(store, upload, name_at(end_of_step(offset))).await
+        && let Some(state) =
+            records::find::<Vec<u8>>(&notary.store, upload.job, name_at(end_of_step(offset))).await
         && let Some(recorded) = PartialSha256::from_bytes(&state)
     {
         sha256 = recorded;
@@ -51,7 +57,7 @@ pub async fn hash(
     while offset < bytes {
         reader.set_limit(end_of_step(offset) - offset);
         let state = sha256.to_bytes();
-        let recording = records::save(store, upload, name_at(offset), &state);
+        let recording = records::save(notary, upload, name_at(offset), &state);
         let hashing = blocking(move || {
             while let read @ [_, ..] = reader.fill_buf()? {
                 sha256.update(read);
@@ -61,8 +67,8 @@ pub async fn hash(
             Ok((sha256, reader))
         });
         // The last step's record is saved even if this one fails.
-        let (hashed, recorded) = tokio::join!(hashing, recording);
-        let hashed = recorded.and(hashed)?;
+        let (hashed, ()) = tokio::join!(hashing, recording);
+        let hashed = hashed?;
         sha256 = hashed.0;
         reader = hashed.1;
         offset = end_of_step(offset);

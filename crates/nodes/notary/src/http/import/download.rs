@@ -64,6 +64,8 @@ pub struct Downloads {
     pub read_bytes: AtomicU64,
     /// Whether a request for a range has been answered with the whole file.
     pub lacks_ranges: AtomicBool,
+    /// Whether a file without a version has been read. Nothing will show later whether it is still the same.
+    pub lacks_versions: AtomicBool,
     /// The first download to fail: the number of its file, and why.
     pub failure: OnceLock<(usize, SourceFailure)>,
     /// Ends every download.
@@ -112,6 +114,7 @@ impl Downloads {
             streaming: Mutex::default(),
             read_bytes: AtomicU64::new(0),
             lacks_ranges: AtomicBool::new(false),
+            lacks_versions: AtomicBool::new(false),
             failure: OnceLock::new(),
             stop: CancellationToken::new(),
             _lane: lane,
@@ -150,6 +153,7 @@ impl Downloads {
 
     /// Starts to fetch a range, which may reach past the file's end.
     pub fn read(self: &Arc<Self>, file: usize, range: Range<u64>) -> Reader {
+        self.lacks_versions.fetch_or(!self.sources[file].listed.version.is_known(), Relaxed);
         let (reader, blocks) = mpsc::channel(BLOCKS_AHEAD);
         let stop = self.stop.child_token();
         let download = Download {

@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use assay_api::{
     Cause, Problem, Submission,
-    notary::{FileVersion, Measured, RESULT_SCHEME, RemoteFile},
+    notary::{FileVersion, ImportQuery, Measured, RESULT_SCHEME, RemoteFile},
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
 use assay_program::shown_name;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Url;
+use tokio::task::coop::consume_budget;
 
 use super::{
     Updates, bucket,
@@ -21,8 +22,7 @@ use super::{
 };
 use crate::http::invalid;
 
-/// The names and summaries of this many take about 50 MB.
-pub const FILES_MAX: usize = 200_000;
+pub const FILES_MAX: usize = ImportQuery::FILES_MAX;
 /// Each may list a whole folder, and a public archive is shared with others.
 pub const LOOKUPS_AT_ONCE: usize = 4;
 /// One failed look-up among thousands must not make all begin again, yet a wrong address should be reported soon.
@@ -34,10 +34,11 @@ pub async fn list(
     urls: &[String],
     updates: &Updates,
 ) -> Result<Measured, Problem> {
-    let lookups: Vec<_> = urls.iter().map(|url| find(origins, results, url, updates)).collect();
-    let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
+    let lookups = stream::iter(0..urls.len()).map(|at| find(origins, results, &urls[at], updates));
+    let mut found = lookups.buffered(LOOKUPS_AT_ONCE);
     let mut files = Vec::new();
     while let Some(more) = found.try_next().await? {
+        consume_budget().await;
         files.extend(more);
         if files.len() > FILES_MAX {
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));

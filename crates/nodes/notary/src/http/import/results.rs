@@ -19,6 +19,7 @@ use assay_protocol::Access;
 use assay_store::Kind;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tokio::task::yield_now;
 
 use super::source::{Reply, SourceFailure};
 use crate::{
@@ -54,10 +55,15 @@ impl Results {
         submitter: &str,
         capabilities: &[String],
     ) -> Result<Arc<Self>, Problem> {
-        let mut allowed = BTreeSet::new();
+        let (mut allowed, mut shown) = (BTreeSet::new(), BTreeSet::new());
         for word in capabilities {
             let signed = parse_bearer(word);
             let job = signed.as_ref().map_or(JobId(0), |signed| signed.body.job);
+            // A signature takes long to check, so a request costs at most one for each job that it was given one for.
+            if !shown.insert(job) {
+                return Err(invalid(format!("there are two capabilities for job {job}")));
+            }
+            yield_now().await;
             if api.check_capability(signed, job, Access::Download).await?.name() == submitter {
                 allowed.insert(job);
             }
@@ -75,7 +81,7 @@ impl Results {
         let listing = self.notary.listing(job).await?;
         let candidates = match listing.files().binary_search_by(|file| file.path.as_str().cmp(path)) {
             Ok(at) => &listing.files()[at..=at],
-            Err(_) => listing.files(),
+            Err(_) => beginning_with(listing.files(), path),
         };
         let files = candidates.iter().filter(|file| Path::new(&file.path).starts_with(path));
         let files: Vec<_> =
@@ -132,6 +138,14 @@ impl StoredFile {
         });
         Ok(Reply { range, marks_its_end: true, chunks: chunks.boxed() })
     }
+}
+
+/// The run of sorted `files` that has all those in `folder`.
+fn beginning_with<'a>(files: &'a [ResultFile], folder: &str) -> &'a [ResultFile] {
+    let names = folder.split('/').filter(|name| !["", "."].contains(name));
+    let start = names.collect::<Vec<_>>().join("/");
+    let rest = &files[files.partition_point(|file| file.path < start)..];
+    &rest[..rest.partition_point(|file| file.path.starts_with(&start))]
 }
 
 fn failure(error: Error) -> SourceFailure {

@@ -17,19 +17,22 @@ const SAVING_BYTES_MAX: u64 = 136 << 20;
 /// Returns the parts' names, in the order of their places. A part is taken only while one like the largest so far would fit.
 ///
 /// A write that is under way may count twice against its disk. So a part that finds the disk full is saved once more, by itself,
-/// and only that refusal counts: it ends the task, which costs a download.
-pub async fn save_all<Place: Ord, F: Future<Output = Result<(), Error>>>(
+/// and only that refusal counts: it ends the task, which costs a download. The part that ends it goes to `keep_refused`.
+pub async fn save_all<Place: Ord, F: Future<Output = Result<(), Error>>, Kept: Future>(
     parts: impl Stream<Item = (Place, Piece)> + Unpin,
     save: impl Fn(Piece) -> F,
+    keep_refused: impl FnOnce(Piece) -> Kept,
 ) -> Result<Vec<PieceRef>, Error> {
     let mut parts = parts.fuse();
     let mut names = BTreeMap::new();
     let mut saves = FuturesUnordered::new();
     let mut crowded_out = Vec::new();
     let (mut saving_bytes, mut largest_bytes) = (0, 0);
-    loop {
+    let (error, refused) = 'saving: loop {
         while let Some(part) = crowded_out.pop_if(|_| saves.is_empty()) {
-            save(part).await?;
+            if let Err(error) = save(part.clone()).await {
+                break 'saving (error, part);
+            }
         }
         let has_room = crowded_out.is_empty()
             && saves.len() < SAVES_AT_ONCE_MAX
@@ -50,12 +53,16 @@ pub async fn save_all<Place: Ord, F: Future<Output = Result<(), Error>>>(
                 saving_bytes -= part.name().bytes;
                 match saved {
                     Err(Error::Store(assay_store::Error::Full)) => crowded_out.push(part),
-                    saved => saved?,
+                    Err(error) => break (error, part),
+                    Ok(()) => {}
                 }
             }
             else => return Ok(names.into_values().collect()),
         }
-    }
+    };
+    drop(saves);
+    keep_refused(refused).await;
+    Err(error)
 }
 
 // Otherwise a large part would be the last that is taken.
@@ -81,7 +88,7 @@ mod tests {
         for (bytes, expected) in [(1000, SAVES_AT_ONCE_MAX), (30_000_000, 4), (90_000_000, 1)] {
             let mut taken = 0;
             let parts = parts(100, bytes).inspect(|_| taken += 1);
-            assert!(save_all(parts, |_| future::pending()).now_or_never().is_none());
+            assert!(save_all(parts, |_| future::pending(), future::ready).now_or_never().is_none());
             assert_eq!(taken, expected);
         }
     }
@@ -102,8 +109,8 @@ mod tests {
             saved.update(|count| count + 1);
             Ok(())
         };
-        assert_eq!(save_all(parts(3, 10), save).await.unwrap().len(), 3);
+        assert_eq!(save_all(parts(3, 10), save, future::ready).await.unwrap().len(), 3);
         assert_eq!((begun.get(), saved.get()), (5, 3));
-        assert!(save_all(parts(3, 10), |_| future::ready(FULL)).await.is_err());
+        assert!(save_all(parts(3, 10), |_| future::ready(FULL), future::ready).await.is_err());
     }
 }

@@ -1,11 +1,12 @@
 //! Side inputs that lie in an earlier result.
 //!
 //! A pipeline names its attachments by their hashes. So such a side input is read twice: to describe it before its upload
-//! exists, and then to copy it in. A folder is its files end to end.
+//! exists, and then to copy it in. A folder is its files end to end, each decompressed by itself.
 
 use std::{
     io::{self, Read},
-    sync::Arc,
+    mem,
+    sync::{Arc, Mutex},
 };
 
 use assay_api::{
@@ -14,12 +15,12 @@ use assay_api::{
 };
 use assay_commitment::{Piece, PieceReader};
 use assay_dataflow::JobId;
-use assay_program::{CutError, InputFile, Sha256, shown_name, text::InputContents};
+use assay_program::{CutError, InputFile, PartialSha256, Sha256, shown_name, text::InputContents};
 use axum::{body::Body, extract::State, response::Response};
 use tokio::{runtime::Handle, sync::mpsc};
 
 use super::{
-    read_request, respond,
+    check_urls, read_request, respond,
     results::{Results, StoredFile},
     task::cut_problem,
 };
@@ -56,20 +57,14 @@ async fn read(
 ) -> Result<Response, Problem> {
     let lane = api.imports.lanes.take(submitter.clone(), upload).await;
     let SideImport { url, inflate, capabilities } = read_request(body).await?;
+    check_urls([&url].into_iter())?;
     let files = Results::allowed_by(&api, &submitter, &capabilities).await?.find(&url).await?;
     let runtime = Handle::current();
-    let file = InputFile::new(shown_name(&url), move || {
-        Ok(Box::new(Concatenation {
-            rest: files.clone().into_iter(),
-            current: None,
-            runtime: runtime.clone(),
-        }))
-    });
     Ok(respond(|_| async move {
         let (sender, mut cut_pieces) = mpsc::channel(1);
         let cutting = blocking(move || {
             let _lane = lane;
-            Ok(cut(&file.with_checksum(true), inflate, &sender))
+            Ok(cut(&files, inflate, &runtime, &sender))
         });
         let saving = async {
             let mut pieces = Vec::new();
@@ -86,20 +81,38 @@ async fn read(
     }))
 }
 
-fn cut(file: &InputFile, inflate: bool, pieces: &mpsc::Sender<Piece>) -> Result<Sha256, CutError> {
-    let mut contents = if inflate { InputContents::open(file) } else { InputContents::open_verbatim(file) }?;
-    let mut offset = 0;
-    loop {
-        let mut bytes = Vec::new();
-        let read = contents.reader().take(PIECE_BYTES).read_to_end(&mut bytes);
-        offset += read.map_err(|cause| contents.explain(format!("after byte {offset}"), cause))?;
-        if bytes.is_empty() {
-            return Ok(contents.summary(0).sha256.expect("it was read to its end"));
-        }
+/// Returns the checksum of all the files' bytes, before decompression.
+fn cut(
+    files: &[StoredFile],
+    inflate: bool,
+    runtime: &Handle,
+    pieces: &mpsc::Sender<Piece>,
+) -> Result<Sha256, CutError> {
+    let emit = |bytes| {
         pieces
             .blocking_send(Piece::from_bytes(bytes))
-            .map_err(|_| CutError::Emit(io::ErrorKind::BrokenPipe.into()))?;
+            .map_err(|_| CutError::Emit(io::ErrorKind::BrokenPipe.into()))
+    };
+    let sha256 = Arc::<Mutex<PartialSha256>>::default();
+    let mut bytes = Vec::new();
+    for stored in files {
+        let file = hashed_input(stored.clone(), sha256.clone(), runtime.clone());
+        let mut contents =
+            if inflate { InputContents::open(&file) } else { InputContents::open_verbatim(&file) }?;
+        let mut offset = 0;
+        loop {
+            let read = contents.reader().take(PIECE_BYTES - bytes.len() as u64).read_to_end(&mut bytes);
+            offset += read.map_err(|cause| contents.explain(format!("after byte {offset}"), cause))?;
+            if (bytes.len() as u64) < PIECE_BYTES {
+                break;
+            }
+            emit(mem::take(&mut bytes))?;
+        }
     }
+    if !bytes.is_empty() {
+        emit(bytes)?;
+    }
+    Ok(mem::take(&mut *sha256.lock().unwrap()).finish())
 }
 
 async fn save(notary: &Notary, job: JobId, piece: Piece) -> Result<(), Error> {
@@ -111,22 +124,22 @@ async fn save(notary: &Notary, job: JobId, piece: Piece) -> Result<(), Error> {
     Ok(())
 }
 
-/// Files end to end, each of which is opened when its turn comes.
-struct Concatenation {
-    rest: std::vec::IntoIter<StoredFile>,
-    current: Option<PieceReader>,
-    runtime: Handle,
+/// A file whose bytes are added to `sha256` as they are read.
+fn hashed_input(stored: StoredFile, sha256: Arc<Mutex<PartialSha256>>, runtime: Handle) -> InputFile {
+    InputFile::new(shown_name(&stored.listed().url), move || {
+        Ok(Box::new(Hashed { file: runtime.block_on(stored.piece())?.reader(), sha256: sha256.clone() }))
+    })
 }
 
-impl Read for Concatenation {
+struct Hashed {
+    file: PieceReader,
+    sha256: Arc<Mutex<PartialSha256>>,
+}
+
+impl Read for Hashed {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let bytes = self.current.as_mut().map_or(Ok(0), |file| file.read(into))?;
-            if bytes > 0 || into.is_empty() {
-                return Ok(bytes);
-            }
-            let Some(next) = self.rest.next() else { return Ok(0) };
-            self.current = Some(self.runtime.block_on(next.piece())?.reader());
-        }
+        let bytes = self.file.read(into)?;
+        self.sha256.lock().unwrap().update(&into[..bytes]);
+        Ok(bytes)
     }
 }

@@ -51,10 +51,10 @@ pub enum SourceFailure {
     /// The same request may succeed in a moment.
     #[error("{0}")]
     Passing(String),
-    /// The server has told us to come back later, and after no less than `pause`.
+    /// The server has told us to come back later, and after no less than `pause`. It may go on saying so for `longest`.
     #[error("{why}")]
-    Busy { why: String, pause: Duration },
-    /// The file is not there. An archive also says that while it is being maintained.
+    Busy { why: String, pause: Duration, longest: Duration },
+    /// The server answers, but not with the file. An archive also does that while it is being maintained.
     #[error("{0}")]
     Absent(String),
     /// The answer was not to the question, so nothing that came with it can be trusted.
@@ -63,9 +63,14 @@ pub enum SourceFailure {
     /// We may not read it, and only a person can change that.
     #[error("{0}")]
     Denied(String),
-    /// It comes in a form that we cannot read.
+    /// It cannot be had in a form that we can read and check.
     #[error("{0}")]
     Unusable(String),
+    /// Archives say so of whole files during an outage.
+    #[error(
+        "the server says that it is empty, as one in trouble may. Try again later, or leave it out if it is empty"
+    )]
+    Empty,
     #[error("it has changed since the import began")]
     Changed,
     /// This notary has failed, and another may not.
@@ -97,6 +102,7 @@ impl ImportOrigins {
     /// Refuses a file that the operator does not allow. It sends no request.
     pub(super) fn source(&self, listed: RemoteFile) -> Result<Source, String> {
         let place = match listed.url.strip_prefix(BUCKET_SCHEME) {
+            None if listed.bytes == Some(0) => return Err(SourceFailure::Empty.to_string()),
             None => Place::Archive(self.archives.file(&listed.url)?),
             Some(path) => {
                 let (bucket, _, key) = self.bucket(path)?;

@@ -13,13 +13,13 @@ use assay_api::{
 };
 use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::JobId;
-use assay_program::{CutError, CutOptions, Growth, shown_name};
+use assay_program::{CutError, CutOptions, Growth, InputSummary, shown_name};
 use assay_protocol::StorageAck;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::{runtime::Handle, sync::mpsc, time::sleep};
+use tokio::{runtime::Handle, sync::mpsc, task::coop::consume_budget, time::sleep};
 
 use super::{
-    Updates, checksum,
+    Updates, check_urls, checksum,
     download::Downloads,
     lanes::Lane,
     records::{self, TaskOutput, TaskRecord},
@@ -68,6 +68,7 @@ impl Task {
         task: ImportTask,
     ) -> Result<Self, Problem> {
         let cutting = cutting(&task)?;
+        check_urls(task.files.iter().map(|file| &file.url))?;
         let upload = api.notary.open_upload(job).await?;
         let ImportTask { files, work, part_bytes, growth, capabilities } = task;
         let results = Results::allowed_by(&api, submitter, &capabilities).await?;
@@ -78,6 +79,7 @@ impl Task {
         let name = Hash::of_value("assay import task", &identity);
         let mut sources = Vec::new();
         for file in files {
+            consume_budget().await;
             let name = shown_name(&file.url);
             if file.url.starts_with(RESULT_SCHEME) {
                 let stored = results.find(&file.url).await?.pop().filter(|stored| stored.listed() == file);
@@ -99,7 +101,7 @@ impl Task {
     /// Returns the reply's last line.
     pub async fn run(mut self, lane: Lane, updates: Updates) -> Result<Imported, Problem> {
         if let Some(record) = self.recorded(&updates).await.map_err(keeping_parts)? {
-            return Ok(done(record));
+            return Ok(done(record, &self.sources));
         }
         if let Some(part) = self.api.imports.refused.0.get(&self.name).await {
             self.save(part).await.map_err(keeping_parts)?;
@@ -126,10 +128,14 @@ impl Task {
         if let Some((file, failure)) = downloads.failure.get() {
             return Err(source_problem(&downloads.sources()[*file], failure).await);
         }
-        let record = outcome?;
-        records::save(&self.api.notary.store, self.upload.job, self.name, &record).await?;
+        // What a file without a version brought may have been an error page, and may be out of date by the next try.
+        let is_lasting = !downloads.lacks_versions.load(Relaxed);
+        let record = outcome.map_err(|problem| if is_lasting { problem } else { keeping_parts(problem) })?;
+        if is_lasting {
+            records::save(&self.api.notary, &self.upload, self.name, &record).await;
+        }
         spool.clear();
-        Ok(done(record))
+        Ok(done(record, downloads.sources()))
     }
 
     /// The task's record, if it has one and all its parts are still stored.
@@ -161,9 +167,8 @@ impl Task {
             ImportWork::Share(_) => self.cut(downloads, false, updates).await.map(TaskRecord::Done),
             ImportWork::Checksum(steps) => {
                 let summary =
-                    checksum::hash(&self.api.notary.store, self.upload.job, self.name, downloads, steps)
-                        .await?;
-                Ok(TaskRecord::Done(TaskOutput { files: vec![summary], ..TaskOutput::default() }))
+                    checksum::hash(&self.api.notary, &self.upload, self.name, downloads, steps).await?;
+                Ok(TaskRecord::Done(TaskOutput { files: [(0, summary)].into(), ..TaskOutput::default() }))
             }
         }
     }
@@ -202,14 +207,21 @@ impl Task {
             _ = updates.send(Imported::Part(self.save(part).await?)).await;
             Ok(())
         };
-        let saving = save_all(stream::poll_fn(move |context| parts.poll_recv(context)), save);
+        let keep_refused = |part| self.api.imports.refused.0.insert(self.name, part);
+        let saving = save_all(stream::poll_fn(move |context| parts.poll_recv(context)), save, keep_refused);
         // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
         let (parts, files) = tokio::try_join!(saving, cutting).map_err(keeping_parts)?;
         if matches!(files, Ok(_) | Err(CutError::Malformed { .. })) {
             downloads.check_streams().await;
         }
         let warnings = std::mem::take(&mut *warnings.lock().unwrap());
-        Ok(TaskOutput { parts, files: files.map_err(cut_problem)?, warnings })
+        let files = files.map_err(cut_problem)?;
+        if files.len() != downloads.sources().len() {
+            return Err(Cause::Conflict.because("the pipeline does not read these files"));
+        }
+        let was_read = |file: &InputSummary| file.bytes > 0 || file.records > 0 || file.sha256.is_some();
+        let files = files.into_iter().enumerate().filter(|(_, file)| was_read(file)).collect();
+        Ok(TaskOutput { parts, files, warnings })
     }
 
     async fn save(&self, part: Piece) -> Result<Signed<StorageAck>, Error> {
@@ -217,15 +229,8 @@ impl Task {
         if let Some(ack) = notary.already_saved(self.upload.job, part.name()).await {
             return Ok(ack);
         }
-        let saving = async {
-            notary.charge(&self.upload, part.name()).await?;
-            notary.take_part(self.upload.job, &self.upload.draft, part.clone()).await
-        };
-        let saved = saving.await;
-        if saved.is_err() {
-            self.api.imports.refused.0.insert(self.name, part).await;
-        }
-        saved
+        notary.charge(&self.upload, part.name()).await?;
+        notary.take_part(self.upload.job, &self.upload.draft, part).await
     }
 }
 
@@ -269,9 +274,14 @@ async fn is_divisible(downloads: &Arc<Downloads>) -> Result<bool, Problem> {
     Ok(can_be_split && !downloads.lacks_ranges.load(Relaxed))
 }
 
-fn done(record: TaskRecord) -> Imported {
+fn done(record: TaskRecord, sources: &[Source]) -> Imported {
     match record {
-        TaskRecord::Done(TaskOutput { parts, files, .. }) => {
+        TaskRecord::Done(TaskOutput { parts, files: mut read, .. }) => {
+            let unread = |url| InputSummary { name: shown_name(url), bytes: 0, records: 0, sha256: None };
+            let files = sources.iter().enumerate();
+            let files = files
+                .map(|(at, file)| read.remove(&at).unwrap_or_else(|| unread(&file.listed.url)))
+                .collect();
             Imported::Done { parts: parts.iter().map(|part| part.hash).collect(), files }
         }
         TaskRecord::Divisible => Imported::Divisible,
@@ -282,7 +292,10 @@ fn done(record: TaskRecord) -> Imported {
 async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
     let url = &source.listed.url;
     let cause = match failure {
-        SourceFailure::Denied(_) | SourceFailure::Changed | SourceFailure::Unusable(_) => Cause::Conflict,
+        SourceFailure::Denied(_)
+        | SourceFailure::Changed
+        | SourceFailure::Unusable(_)
+        | SourceFailure::Empty => Cause::Conflict,
         SourceFailure::Absent(_) | SourceFailure::WrongRange => Cause::NotFound,
         SourceFailure::Passing(_) if source.is_still_listed().await => Cause::NotFound,
         SourceFailure::Passing(_) | SourceFailure::Busy { .. } | SourceFailure::Local(_) => {

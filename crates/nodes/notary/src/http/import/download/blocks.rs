@@ -91,8 +91,9 @@ impl Download {
 
     /// As much of `wanted` as the reply brings before it ends, breaks or is stopped. That is at least one byte.
     async fn receive(&self, mut reply: Reply, wanted: Range<u64>) -> Result<Bytes, SourceFailure> {
-        let mut promised = reply.range.unwrap_or(0..self.source().listed.bytes.unwrap_or(0));
-        if !promised.contains(&wanted.start) {
+        let size = self.source().listed.bytes.unwrap_or(0);
+        let mut promised = reply.range.clone().unwrap_or(0..size);
+        if !promised.contains(&wanted.start) || promised.end > size {
             return Err(SourceFailure::WrongRange);
         }
         let mut block = Vec::with_capacity((wanted.end.min(promised.end) - wanted.start) as usize);
@@ -114,6 +115,10 @@ impl Download {
                 return Ok(block.into());
             }
         };
+        // Nothing but its end shows that a whole file is no longer than it was said to be.
+        if promised.is_empty() && reply.range.is_none() {
+            block.pop();
+        }
         if block.is_empty() { Err(failure) } else { Ok(block.into()) }
     }
 

@@ -3,7 +3,10 @@
 //! Such a file is too large to hold, so the reader gets its bytes as they come, all but the last. Each further reply must begin
 //! with the bytes that the reader has had.
 
-use std::{io::SeekFrom, mem};
+use std::{
+    io::{self, ErrorKind, SeekFrom},
+    mem,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -14,6 +17,8 @@ use super::{Download, Reply, SourceFailure, stopped};
 use crate::http::import::source::Chunks;
 
 const CHUNK_BYTES: usize = 1 << 20;
+const NO_END: &str = "the server tells neither its length nor where it ends, so a cut would not show. \
+                      Download it, check it, and give the file";
 
 /// What the replies so far have brought of the range.
 struct Seen {
@@ -52,12 +57,17 @@ impl Download {
         if reply.range.is_some() {
             return Err(SourceFailure::WrongRange);
         }
+        let size = self.source().listed.bytes;
+        if size.is_none() && !reply.marks_its_end {
+            return Err(SourceFailure::Unusable(NO_END.into()));
+        }
         let seen_end = seen.start + seen.hasher.count();
         let seen_hash = seen.hasher.finalize();
         let mut again = blake3::Hasher::new();
         let mut offset = 0;
         let mut verdict = None;
-        while offset < self.due.end {
+        // A file must end where it was said to.
+        while offset < self.due.end || size == Some(self.due.end) {
             if verdict.is_none() && self.is_in_the_way().await {
                 reply.chunks = self.set_aside(reply.chunks).await?;
                 verdict = Some(self.is_unchanged().await?);
@@ -71,6 +81,11 @@ impl Download {
                 return Err(SourceFailure::Changed);
             }
             offset += chunk.len() as u64;
+            if let Some(size) = size.filter(|&size| offset > size) {
+                return Err(SourceFailure::Unusable(format!(
+                    "the server sends more than the {size} bytes that it said it has. Use a pipe from curl"
+                )));
+            }
             if !new.is_empty() {
                 seen.hasher.update(&new);
                 let earlier = mem::replace(&mut seen.held, new);
@@ -80,15 +95,14 @@ impl Download {
             }
         }
         drop(reply.chunks);
-        let has_size = self.source().listed.bytes.is_some();
-        if offset < if has_size { self.due.end } else { seen_end } {
+        if offset < if size.is_some() { self.due.end } else { seen_end } {
             return Err(SourceFailure::Passing("the reply was cut short".into()));
         }
-        let is_unchanged = match verdict {
-            Some(verdict) => verdict,
-            None => self.is_unchanged().await?,
-        };
-        Ok(is_unchanged && (has_size || reply.marks_its_end))
+        match verdict {
+            _ if offset == 0 => Err(SourceFailure::Empty),
+            Some(verdict) => Ok(verdict),
+            None => self.is_unchanged().await,
+        }
     }
 
     /// Waits for the reader to have room, or for another download to be refused. The reader may be waiting for that one, as it
@@ -101,12 +115,18 @@ impl Download {
         }
     }
 
-    /// Frees a connection, by reading the rest of its reply to the disk.
+    /// Frees a connection, by reading the rest of its reply to the disk. Like the spool, it leaves as much free as it takes.
     async fn set_aside(&self, mut chunks: Chunks) -> Result<Chunks, SourceFailure> {
-        let local = |why| SourceFailure::Local(format!("cannot keep it on this notary's disk: {why}"));
+        let local =
+            |why: io::Error| SourceFailure::Local(format!("cannot keep it on this notary's disk: {why}"));
         let notary = &self.shared.notary;
         let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&notary.scratch).map_err(local)?);
+        let mut kept_bytes = 0;
         while let Some(chunk) = chunks.try_next().await? {
+            kept_bytes += chunk.len() as u64;
+            if !notary.disk.has_room(kept_bytes) {
+                return Err(local(ErrorKind::StorageFull.into()));
+            }
             let _claim = notary.disk.claim(chunk.len() as u64).map_err(local)?;
             file.write_all(&chunk).await.map_err(local)?;
         }
