@@ -211,9 +211,15 @@ impl Import<'_> {
             growth: self.cutting.pipe_growth.map(|rule| (rule.one_in, rule.bytes_max)),
             capabilities: Vec::new(),
         };
-        let tries = Mutex::default();
+        let tries = Mutex::<Tries>::default();
         let try_at = |notary| async {
-            match self.follow(notary, &task, &tries).await {
+            let outcome = self.follow(notary, &task, &tries).await;
+            // Once bytes have come, the server and the grid are the right ones. So an outage of either is waited out, though no
+            // part is saved yet.
+            let is_full = matches!(&outcome, Err(RequestFailure::Problem(it)) if it.cause == Cause::Full);
+            let has_read = tries.lock().unwrap().read_bytes > 0;
+            self.uploader.has_begun.fetch_or(outcome.is_err() && !is_full && has_read, Relaxed);
+            match outcome {
                 Err(RequestFailure::Problem(problem)) => self.judge(problem, &tries),
                 outcome => outcome.map(Ok),
             }
@@ -275,8 +281,6 @@ impl Import<'_> {
     /// only find again, after another download.
     fn judge<T>(&self, problem: Problem, tries: &Mutex<Tries>) -> Result<Result<T, Problem>, RequestFailure> {
         let tries = &mut *tries.lock().unwrap();
-        // A server that has sent bytes is the right one, so its outage is waited out though no part is saved yet.
-        self.uploader.has_begun.fetch_or(problem.cause != Cause::Full && tries.read_bytes > 0, Relaxed);
         match problem.cause {
             Cause::Invalid | Cause::Full => return Ok(Err(problem)),
             Cause::NotFound => tries.futile.push(Instant::now()),

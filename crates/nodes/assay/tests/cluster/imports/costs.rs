@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// Their names are nearly all that these files cost.
+/// Their names are nearly all that these files cost. A record has each in a summary, and in a warning.
 #[test]
 fn an_imports_records_are_charged_to_its_quota_and_left_out_if_they_do_not_fit() {
     let file = |number| (format!("{}{number}", "x".repeat(900)), format!(">{number}\nA\n").into());
@@ -17,7 +17,7 @@ fn an_imports_records_are_charged_to_its_quota_and_left_out_if_they_do_not_fit()
             .map(|bytes| String::from_utf8_lossy(&bytes).matches(&"x".repeat(900)).count() as u64)
             .sum::<u64>()
     };
-    for (name, quota, names) in [("eve", "50kB", 0..=55), ("ada", "10MB", 100..=100)] {
+    for (name, quota, names) in [("eve", "50kB", 0..=55), ("ada", "10MB", 100..=200)] {
         let (token, before) = (crate::storage::token(&cluster, name), stored_names());
         cluster.command(["quota", "set", name, "--bytes", quota]).succeed().unwrap();
         let mut submit = cluster.command(["job", "submit", "s3://lab/x*"]);

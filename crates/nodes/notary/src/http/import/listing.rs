@@ -78,7 +78,10 @@ async fn find(
             Ok((bytes, version)) => return Ok(vec![RemoteFile { url: url.into(), bytes, version }]),
             Err(failure @ (SourceFailure::Passing(_) | SourceFailure::Busy { .. })) => {
                 let waited = patience.wait_after(failure, LOOKUP_PATIENCE, url, updates).await;
-                waited.map_err(|why| explain(Cause::Unavailable, why.to_string()))?;
+                waited.map_err(|why| match why {
+                    SourceFailure::Passing(why) => explain(Cause::Unavailable, why),
+                    why => explain(Cause::Invalid, why.to_string()),
+                })?;
             }
             Err(why) => return Err(explain(Cause::Invalid, why.to_string())),
         }
