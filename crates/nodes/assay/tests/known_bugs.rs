@@ -78,6 +78,11 @@ fn an_import_that_waits_for_a_full_store_downloads_nothing_again() {
 }
 
 #[test]
+fn what_an_import_has_downloaded_takes_no_room_from_its_parts() {
+    play("full-store-downloads-again --late-parts", None);
+}
+
+#[test]
 fn an_import_of_pairs_does_not_wait_for_its_own_connection() {
     play("pairs-wait-for-own-connection", None);
 }
