@@ -9,6 +9,9 @@ pub(crate) const K_MIN: u32 = 11;
 pub(crate) const K_MAX: u32 = 31;
 /// The highest quality that FASTQ can write.
 pub(crate) const QUALITY_MAX: u8 = b'~' - b'!';
+/// The letters that stand for quality 0: today, and in Illumina's files until 2011.
+pub(crate) const PHRED_33: u8 = b'!';
+pub(crate) const PHRED_64: u8 = b'@';
 
 /// What a user chooses for a k-mer job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +25,9 @@ pub struct Params {
     /// record it, and so give 0.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub min_quality: u8,
+    /// The code of the letter for quality 0, if the user has stated it. Like `min_quality`, it acts when reads are packed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quality_offset: Option<u8>,
 }
 
 fn is_zero(number: &u8) -> bool {
@@ -40,6 +46,9 @@ pub enum BadParams {
     /// No base can have this quality.
     #[error("min-quality must be from 0 to {QUALITY_MAX}, not {0}")]
     MinQuality(u8),
+    /// No encoding of qualities has this offset.
+    #[error("quality-offset must be 33 or 64, not {0}")]
+    QualityOffset(u8),
     /// The JSON is malformed, or lacks a field.
     #[error("unreadable parameters: {0}")]
     Unreadable(String),
@@ -47,7 +56,7 @@ pub enum BadParams {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { k: 31, min_count: 2, min_quality: 0 }
+        Self { k: 31, min_count: 2, min_quality: 0, quality_offset: None }
     }
 }
 
@@ -60,7 +69,7 @@ impl Params {
         if min_count == 0 {
             return Err(BadParams::MinCount);
         }
-        Ok(Self { k, min_count, min_quality: 0 })
+        Ok(Self { k, min_count, min_quality: 0, quality_offset: None })
     }
 
     /// The same, with bases below this Phred quality masked.
@@ -71,16 +80,26 @@ impl Params {
         Ok(Self { min_quality, ..self })
     }
 
+    /// The same, with the encoding of qualities stated, or else left to be judged from each file.
+    pub fn with_quality_offset(self, quality_offset: Option<u8>) -> Result<Self, BadParams> {
+        match quality_offset {
+            None | Some(PHRED_33 | PHRED_64) => Ok(Self { quality_offset, ..self }),
+            Some(other) => Err(BadParams::QualityOffset(other)),
+        }
+    }
+
     /// What a result's files record of them.
     pub fn in_result(self) -> Self {
-        Self { min_quality: 0, ..self }
+        Self { min_quality: 0, quality_offset: None, ..self }
     }
 
     /// Reads them from a JSON object: a pipeline's `params`, or a result's summary.
     pub fn from_json(text: &str) -> Result<Self, BadParams> {
         let read: Self =
             serde_json::from_str(text).map_err(|cause| BadParams::Unreadable(cause.to_string()))?;
-        Self::new(read.k, read.min_count)?.with_min_quality(read.min_quality)
+        Self::new(read.k, read.min_count)?
+            .with_min_quality(read.min_quality)?
+            .with_quality_offset(read.quality_offset)
     }
 
     pub(crate) fn program(self) -> ProgramRef {

@@ -20,7 +20,7 @@ impl Program for KmerJob {
         cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
-        text::cut(self.params.k, self.packing, files, cutting, emit)
+        text::cut(self.params, self.packing, files, cutting, emit)
     }
 
     fn run(

@@ -51,15 +51,19 @@ pub struct KmerArgs {
     /// Leave k-mers seen less often than this out of the graph
     #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
     min_count: u64,
-    /// Count a base of a lower quality as N (Phred+33). Bases without qualities, as in FASTA, are all kept
+    /// Count a base of a lower quality as N. Bases without qualities, as in FASTA, are all kept
     #[arg(long, value_name = "Q", default_value_t = Params::default().min_quality)]
     min_quality: u8,
+    /// For --min-quality: whether the files are in Phred+33 or Phred+64 [default: 33, and a file that could be either is refused]
+    #[arg(long, value_name = "33|64", requires = "min_quality")]
+    quality_offset: Option<u8>,
 }
 
 impl KmerArgs {
     pub fn params(&self) -> Result<Params, UsageError> {
         Params::new(self.k, self.min_count)
             .and_then(|params| params.with_min_quality(self.min_quality))
+            .and_then(|params| params.with_quality_offset(self.quality_offset))
             .map_err(|bad| UsageError(bad.to_string()))
     }
 }

@@ -1,40 +1,54 @@
 //! `--min-quality`: turns each base of a lower quality into `N` before it is packed, as Jellyfish does.
 
-use std::ops::RangeInclusive;
+mod encoding;
+
+use std::sync::Mutex;
 
 use assay_program::{
-    CutError, InputSummary,
+    CutError, InputFile, InputSummary,
     text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 
+use self::encoding::{PHRED_64_LETTERS, Qualities};
 use super::part::Packer;
+use crate::params::{PHRED_33, PHRED_64, Params};
 
-/// The letters that stand for quality 0: today, and in Illumina's files until 2011.
-const PHRED_33: u8 = b'!';
-const PHRED_64: u8 = b'@';
-/// Those files have no lower letter, which is Solexa's -5, and their best is one of these. As Phred+33, that would be no
-/// base under 26, and the best from 64 to 73. No instrument gives that.
-const PHRED_64_LOWEST: u8 = b';';
-const PHRED_64_HIGHEST: RangeInclusive<u8> = b'a'..=b'j';
-const LOOKS_LIKE_PHRED_64: &str = "its qualities look like Phred+64, and --min-quality takes Phred+33; read it as <(seqtk seq -Q64 -V FILE)";
-/// A file's encoding is judged by this many of its first qualities.
-const JUDGED_QUALITIES: usize = 100_000;
+const NOT_PHRED_64: &str = "it has a quality that Phred+64 cannot have, though --quality-offset is 64. For a job with both \
+                            encodings, leave that out, and give each older file as <(seqtk seq -Q64 -V FILE)";
 /// A read waits in memory for its qualities. The longest have a few million bases.
 const READ_BASES_MAX: usize = 64 << 20;
 
-/// Feeds every sequence to `packer`, with its poor bases masked.
+/// The qualities of a file that is read in slices, once one of those has left their encoding in doubt.
+#[derive(Default)]
+pub struct FileQualities(Mutex<Option<Qualities>>);
+
+impl FileQualities {
+    fn read_once(&self, file: &InputFile) -> Result<Qualities, CutError> {
+        let mut known = self.0.lock().unwrap();
+        let found = known.map_or_else(|| Qualities::of_file(file), Ok)?;
+        Ok(*known.insert(found))
+    }
+}
+
+/// Feeds every sequence to `packer`, with its poor bases masked. All slices of a file share `of_file`.
 pub fn read_masked(
     contents: InputContents,
-    min_quality: u8,
+    params: Params,
+    of_file: &FileQualities,
     packer: &mut Packer,
 ) -> Result<InputSummary, CutError> {
-    let file = contents.file();
-    let is_first = contents.is_first();
-    let first_qualities = is_first.then(Vec::new);
+    let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
+    let [of_read, of_stretch, of_slice] = [Qualities::NONE; 3];
     let mut masker =
-        Masker { packer, min_quality, format: None, bases: Vec::new(), done: 0, first_qualities };
+        Masker { packer, params, format: None, bases: Vec::new(), done: 0, of_read, of_stretch, of_slice };
     let summary = read_records(contents, None, &mut masker)?;
-    masker.judge_encoding().map_err(|cause| file.malformed("line 4", cause))?;
+    if masker.of_slice.may_be_phred_64() {
+        // The other slices may be on other machines.
+        let all = if is_whole { masker.of_slice } else { of_file.read_once(file)? };
+        if all.are_ambiguous(params.min_quality) {
+            return Err(file.malformed(if is_first { "line 4" } else { "throughout" }, all.refusal()));
+        }
+    }
     if is_first && masker.format == Some(SequenceFormat::Fasta) {
         file.warn("FASTA has no qualities, so --min-quality masks none of its bases");
     }
@@ -43,14 +57,16 @@ pub fn read_masked(
 
 struct Masker<'m, 'a, 'p> {
     packer: &'m mut Packer<'a, 'p>,
-    min_quality: u8,
+    params: Params,
     /// Known from the first header on.
     format: Option<SequenceFormat>,
     /// The read that waits for its qualities, and how many of its bases have had theirs.
     bases: Vec<u8>,
     done: usize,
-    /// Those at the file's start, until they are judged.
-    first_qualities: Option<Vec<u8>>,
+    /// These three stay empty if the encoding was stated. The stretch is the reads since the last that ruled Phred+64 out.
+    of_read: Qualities,
+    of_stretch: Qualities,
+    of_slice: Qualities,
 }
 
 impl Masker<'_, '_, '_> {
@@ -67,7 +83,7 @@ impl Masker<'_, '_, '_> {
     fn mask(&mut self, qualities: &[u8]) -> Result<(), StopReading> {
         let end = self.bases.len().min(self.done + qualities.len());
         let bases = &mut self.bases[self.done..end];
-        let least = PHRED_33 + self.min_quality;
+        let least = self.params.quality_offset.unwrap_or(PHRED_33) + self.params.min_quality;
         let mut masked = 0u32;
         for (base, &quality) in bases.iter_mut().zip(qualities) {
             *base = if quality < least { b'N' } else { *base };
@@ -78,20 +94,27 @@ impl Masker<'_, '_, '_> {
         self.packer.text(Line::Sequence, bases)
     }
 
-    fn sample(&mut self, qualities: &[u8]) -> Result<(), String> {
-        let Some(first) = &mut self.first_qualities else { return Ok(()) };
-        first.extend(qualities.iter().take(JUDGED_QUALITIES - first.len()));
-        if first.len() == JUDGED_QUALITIES { self.judge_encoding() } else { Ok(()) }
+    fn note_encoding(&mut self, qualities: &[u8]) -> Result<(), StopReading> {
+        match self.params.quality_offset {
+            None => self.of_read.add(Qualities::of(qualities)),
+            Some(PHRED_64) if qualities.iter().any(|letter| letter < PHRED_64_LETTERS.start()) => {
+                return Err(StopReading::Refused(NOT_PHRED_64.into()));
+            }
+            Some(_) => {}
+        }
+        Ok(())
     }
 
-    /// Refuses a file that seems to be in Phred+64, if taking it for Phred+33 would keep poor bases.
-    fn judge_encoding(&mut self) -> Result<(), String> {
-        let first = self.first_qualities.take().unwrap_or_default();
-        let poor = PHRED_64_LOWEST..PHRED_64 + self.min_quality;
-        if first.iter().min().is_some_and(|lowest| poor.contains(lowest))
-            && first.iter().max().is_some_and(|highest| PHRED_64_HIGHEST.contains(highest))
+    fn judge_stretch(&mut self) -> Result<(), StopReading> {
+        let of_read = std::mem::replace(&mut self.of_read, Qualities::NONE);
+        self.of_slice.add(of_read);
+        self.of_stretch.add(of_read);
+        if of_read.rule_out_phred_64() {
+            self.of_stretch = Qualities::NONE;
+        }
+        if self.of_stretch.are_typical_of_phred_64() && self.of_stretch.are_ambiguous(self.params.min_quality)
         {
-            return Err(LOOKS_LIKE_PHRED_64.into());
+            return Err(StopReading::Refused(self.of_stretch.refusal()));
         }
         Ok(())
     }
@@ -105,7 +128,7 @@ impl Records for Masker<'_, '_, '_> {
             (SequenceFormat::Fasta, _) => self.packer.text(line, text),
             (_, Line::Sequence) => self.hold(text),
             (_, Line::Qualities) => {
-                self.sample(text).map_err(StopReading::Refused)?;
+                self.note_encoding(text)?;
                 self.mask(text)
             }
             (_, Line::Header | Line::Separator) => Ok(()),
@@ -113,6 +136,7 @@ impl Records for Masker<'_, '_, '_> {
     }
 
     fn end_record(&mut self) -> Result<(), StopReading> {
+        self.judge_stretch()?;
         self.bases.clear();
         self.done = 0;
         self.packer.end_record()

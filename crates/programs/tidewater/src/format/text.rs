@@ -1,5 +1,7 @@
 //! From FASTA and FASTQ to packed reads, with a warning for a file that can hardly be what was meant.
 
+use std::{collections::BTreeMap, ptr};
+
 use assay_program::{
     CutError, CutOptions, Emit, InputFile, InputSummary, cut_in_parallel,
     text::{InputContents, Line, Records, StopReading, read_records},
@@ -7,13 +9,13 @@ use assay_program::{
 
 use super::{
     part::{LetterCounts, Packer},
-    quality,
+    quality::{self, FileQualities},
 };
-use crate::{Packing, params::QUALITY_MAX};
+use crate::{Packing, Params, params::QUALITY_MAX};
 
-/// Packs the files' reads into parts. `k` is for the warnings alone.
+/// Packs the files' reads into parts.
 pub fn cut(
-    k: u32,
+    params: Params,
     packing: Packing,
     files: &[InputFile],
     cutting: &CutOptions,
@@ -21,17 +23,26 @@ pub fn cut(
 ) -> Result<Vec<InputSummary>, CutError> {
     // A base that has no quality is never masked, in BAM as in FASTA.
     let files = Vec::from_iter(files.iter().map(|file| file.clone().with_default_quality(QUALITY_MAX)));
+    // Two files may have one name.
+    let address = |file: &InputFile| ptr::from_ref(file).addr();
+    let qualities = BTreeMap::from_iter(files.iter().map(|file| (address(file), FileQualities::default())));
     cut_in_parallel(&files, cutting, emit, |contents, parts| {
-        read(contents, packing.min_quality, Packer::new(k, packing, cutting.part_bytes, parts))
+        let of_file = &qualities[&address(contents.file())];
+        read(contents, params, of_file, Packer::new(params.k, packing, cutting.part_bytes, parts))
     })
 }
 
 /// Feeds every sequence of a file, or of a slice of one, to `packer`.
-fn read(contents: InputContents, min_quality: u8, mut packer: Packer) -> Result<InputSummary, CutError> {
+fn read(
+    contents: InputContents,
+    params: Params,
+    of_file: &FileQualities,
+    mut packer: Packer,
+) -> Result<InputSummary, CutError> {
     let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
-    let summary = match min_quality {
+    let summary = match params.min_quality {
         0 => read_records(contents, None, &mut packer)?,
-        _ => quality::read_masked(contents, min_quality, &mut packer)?,
+        _ => quality::read_masked(contents, params, of_file, &mut packer)?,
     };
     // A large file is judged by its first slice, so that the warning comes once, and early.
     if is_first {

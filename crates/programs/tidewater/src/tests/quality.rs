@@ -92,3 +92,60 @@ fn phred_64_is_refused_and_a_mask_that_takes_nothing_or_most_draws_a_warning() {
         said_of(&format!(">a\n {READ}\n {READ}\n")).unwrap().contains("spaces or tabs within its sequences")
     );
 }
+
+/// So many reads whose qualities are these two letters in turn, and then so many more.
+fn runs_of(runs: &[(&str, usize)]) -> Vec<u8> {
+    let run = |&(two, reads): &(&str, usize)| format!("@r\n{READ}\n+\n{}\n", two.repeat(20)).repeat(reads);
+    String::from_iter(runs.iter().map(run)).into_bytes()
+}
+
+/// Whether the encoding is refused. That must be the same for a whole file, for slices, and for three machines' shares.
+fn is_encoding_refused(text: &[u8]) -> bool {
+    let is_refused = |slice_bytes_min, count| {
+        (0..count).any(|index| {
+            let share = assay_program::InputShare { index, count };
+            let cutting = CutOptions { slice_bytes_min, share, ..CutOptions::new(1000) };
+            let outcome = cutter(VERSION, params(20)).cut(&[file(text)], &cutting, &|_, _| Ok(()));
+            outcome.inspect_err(|error| assert!(error.to_string().contains("--quality-offset 64"))).is_err()
+        })
+    };
+    let whole = is_refused(1 << 30, 1);
+    assert_eq!([is_refused(3000, 1), is_refused(3000, 3)], [whole; 2]);
+    whole
+}
+
+#[test]
+fn the_encoding_is_judged_by_the_whole_file_however_that_is_read() {
+    let doubtful: [&[_]; 8] = [
+        &[("B`", 100)],
+        &[("Bk", 100)],
+        &[("BT", 100)],
+        &[("BB", 100)],
+        &[("BB", 3000), ("hh", 1)],
+        &[("hh", 3000), ("II", 100)],
+        &[("Bh", 3000), ("#I", 3000)],
+        &[("#I", 3000), ("Bh", 3000)],
+    ];
+    for runs in &doubtful[..6] {
+        assert!(is_encoding_refused(&runs_of(runs)), "{runs:?}");
+    }
+    for joined in &doubtful[6..] {
+        assert!(said_of(str::from_utf8(&runs_of(joined)).unwrap()).unwrap_err().contains("Phred+64"));
+    }
+    for runs in [[("Ih", 3000), ("5h", 1)], [("#S", 1), ("?S", 3000)], [("Ih", 3000), ("~~", 1)]] {
+        assert!(!is_encoding_refused(&runs_of(&runs)), "{runs:?}");
+    }
+}
+
+#[test]
+fn a_stated_encoding_is_masked_by_its_own_scale() {
+    let stated = |offset, quality| params(quality).with_quality_offset(Some(offset)).unwrap();
+    let text = format!("@r\n{READ}\n+\n{}I{}\n", "h".repeat(16), "T".repeat(23)).into_bytes();
+    let (whole, masked) = (fasta(&[READ.into()]), fasta(&[[&READ[..16], &READ[17..]].join("N")]));
+    for (offset, quality, same) in [(64, 20, &masked), (64, 9, &whole), (33, 20, &whole), (33, 41, &masked)] {
+        assert_eq!(cut(&text, stated(offset, quality), 1000), cut(same, params(quality), 1000));
+    }
+    let modern = [file(&runs_of(&[("#I", 1)]))];
+    let refusal = cutter(VERSION, stated(64, 20)).cut(&modern, &CutOptions::new(1000), &|_, _| Ok(()));
+    assert!(refusal.unwrap_err().to_string().contains("that Phred+64 cannot have"));
+}
