@@ -99,6 +99,12 @@ impl<R: Records> Parser<'_, R> {
             Some(SequenceFormat::Fasta) => "not FASTA, which starts with '>'",
             Some(SequenceFormat::Fastq) => "not FASTQ, which starts with '@'",
         };
+        while self.skip_blank_lines(unexpected)?.is_some_and(begins_comment) {
+            self.skip_comment()?;
+            if !self.skip_blank_lines(unexpected)?.is_some_and(|next| next == b'>' || begins_comment(next)) {
+                return Err(self.malformed(self.line, unexpected));
+            }
+        }
         match (self.skip_blank_lines(unexpected)?, only) {
             (None, _) => Ok(0),
             (Some(b'>'), None | Some(SequenceFormat::Fasta)) => self.fasta(),
@@ -143,8 +149,11 @@ impl<R: Records> Parser<'_, R> {
             while let Some(first) = self.peek_line()?.filter(|&first| first != b'>') {
                 if first == b'+' {
                     return Err(self.malformed(self.line, junk::FASTQ_IN_FASTA));
+                } else if begins_comment(first) {
+                    self.skip_comment()?;
+                } else {
+                    self.read_line(Some(Line::Sequence))?;
                 }
-                self.read_line(Some(Line::Sequence))?;
             }
             // FASTA has no other sign of its end. The torn record must not reach a part.
             if !self.is_line_ended {
@@ -263,6 +272,21 @@ impl<R: Records> Parser<'_, R> {
     /// Passes a line on if it has a `kind`, and returns its length. Both leave out its end, and any blanks before that.
     #[inline(always)]
     fn read_line(&mut self, kind: Option<Line>) -> Result<u64, CutError> {
+        self.take_line(kind, R::text)
+    }
+
+    /// A comment may have whatever a header may.
+    #[cold]
+    fn skip_comment(&mut self) -> Result<u64, CutError> {
+        self.take_line(Some(Line::Header), |_, _, _| Ok(()))
+    }
+
+    #[inline(always)]
+    fn take_line(
+        &mut self,
+        kind: Option<Line>,
+        pass_on: impl Fn(&mut R, Line, &[u8]) -> Result<(), StopReading>,
+    ) -> Result<u64, CutError> {
         let mut length = 0;
         self.is_line_ended = false;
         while self.peek()?.is_some() {
@@ -274,7 +298,7 @@ impl<R: Records> Parser<'_, R> {
                 let Some(kind) = kind else { return Ok(()) };
                 match junk::find(kind, text) {
                     Some(cause) => Err(StopReading::Refused(cause)),
-                    None => self.records.text(kind, text),
+                    None => pass_on(self.records, kind, text),
                 }
             });
             let used = fragment.len() + usize::from(end.is_some());
@@ -316,6 +340,11 @@ impl<R: Records> Parser<'_, R> {
     fn malformed(&self, line: u64, cause: &str) -> CutError {
         self.contents.file.malformed(format!("line {line}"), cause)
     }
+}
+
+/// Whether a line of FASTA that begins so is a comment.
+fn begins_comment(first: u8) -> bool {
+    matches!(first, b';' | b'#')
 }
 
 /// The four lines of the record that `text` begins with, if it is whole and well formed, and its lines end in LF alone.

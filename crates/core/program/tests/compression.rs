@@ -191,17 +191,38 @@ fn in_blocks_of_lines(text: &[u8]) -> Vec<u8> {
     [block(&text[..=last]), in_blocks_of_lines(&text[last + 1..])].concat()
 }
 
+fn by_samtools(text: &[u8]) -> Vec<u8> {
+    shell("samtools import FILE | samtools fastq -0 out.fq.gz && cat out.fq.gz", text)
+}
+
 #[test]
 fn fastq_may_lack_the_end_marker_unless_its_writer_was_killed() {
     for (reads, bases) in [(3000, 122), (2000, 151), (94, 2500)] {
         let text = fastq(reads, bases);
-        let of_records = shell("samtools import FILE | samtools fastq -0 out.fq.gz && cat out.fq.gz", &text);
-        for bgzip in [[unmarked(&text), block(b"")].concat(), in_blocks_of_lines(&text), of_records] {
-            let mut cuts = cuts_between_blocks(&bgzip);
-            assert_eq!(count(cuts.pop().unwrap()), Ok(reads as u64));
+        assert_eq!(count(&unmarked(&text)), Ok(reads as u64));
+        for bgzip in [unmarked(&text), in_blocks_of_lines(&text), by_samtools(&text)] {
+            let cuts = cuts_between_blocks(&bgzip);
             assert!(cuts.len() > 5);
             cuts.iter().for_each(|cut| assert_refused(cut, "cut short"));
         }
+    }
+}
+
+#[test]
+fn samtools_that_is_killed_before_a_long_read_is_not_taken_to_have_finished() {
+    let runs =
+        [(3, 100), (1, 40_000), (700, 100), (1, 30_000), (900, 150), (1, 90_000), (2, 500), (1, 32_000)];
+    let bgzip = by_samtools(&runs.map(|(reads, bases)| fastq(reads, bases)).concat());
+    cuts_between_blocks(&bgzip).iter().for_each(|cut| assert_refused(cut, "cut short"));
+}
+
+#[test]
+fn the_files_of_bcl2fastq2_are_read_with_one_block_or_many() {
+    let record = format!("@M1:7:FC:1:1101:15:13 1:N:0:ACGT\n{}\n+\n{}\n", "A".repeat(151), "F".repeat(151));
+    // The last block of 385 reads has more than htslib's can.
+    for reads in [1, 30, 180, 385, 2000] {
+        let blocks = Vec::from_iter(record.repeat(reads).as_bytes().chunks(65_494).flat_map(block));
+        assert_eq!(count(&blocks), Ok(reads as u64));
     }
 }
 
@@ -213,11 +234,12 @@ fn without_its_marker_the_last_block_must_have_room_and_end_a_record_of_fastq() 
     assert_refused(&unmarked(&records(255)), "cut short");
 
     let whole = unmarked(&records(3));
+    let after_whole = |text: &[u8]| [whole.clone(), unmarked(text)].concat();
     assert_eq!(count(&[whole.clone(), whole.clone(), shell("gzip -c FILE", &records(1))].concat()), Ok(7));
-    assert_eq!(count(&unmarked(b"@a\r\nAC\r\n+\r\nII\r\n\r\n")), Ok(1));
-    assert_eq!(count(&unmarked(b"@a\nAC\n+\nII")), Ok(1));
-    assert_refused(&[whole, vec![0; 999]].concat(), "cut short");
+    assert_eq!(count(&after_whole(b"@a\r\nAC\r\n+\r\nII\r\n\r\n")), Ok(4));
+    assert_eq!(count(&after_whole(b"@a\nAC\n+\nII")), Ok(4));
+    assert_refused(&[after_whole(&records(3)), vec![0; 999]].concat(), "cut short");
     for torn in ["@b\n", "@b\nAC\n", "@b\nAC\n+\n", "@b\nAC\n+\nI"] {
-        assert_refused(&unmarked(&[&records(3), torn.as_bytes()].concat()), "cut short");
+        assert_refused(&after_whole(&[&records(3), torn.as_bytes()].concat()), "cut short");
     }
 }

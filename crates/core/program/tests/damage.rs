@@ -14,7 +14,7 @@ use std::{
 
 use assay_program::{
     CutError, CutOptions, InputFile, PartWriter, collect_parts, cut_in_parallel,
-    text::{InputContents, Line, Records, StopReading, read_records},
+    text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 use proptest::{prelude::*, sample::Index};
 use sirocco::deflate::Level;
@@ -373,5 +373,55 @@ fn a_failure_to_read_is_never_taken_for_damage() {
                 "{length} of {whole:x?}: {outcome:?}"
             );
         }
+    }
+}
+
+#[test]
+fn every_refusal_names_its_cause() {
+    let bam = [&b"BAM\x01\0\0\0\0\0\0\0\0"[..], &bam_record("a", "ACGT")].concat();
+    let cases: [(&[u8], &str); 27] = [
+        (b"reads.fq\n", "neither FASTA nor FASTQ"),
+        (b"@HD\tVN:1.6\n", "is SAM"),
+        (b"@SQ\tSN:chr1\n", "is SAM"),
+        (b"@a\nAC\n+\nII\n>b\nAC\n", "line 5: a FASTQ record must start with '@'"),
+        (b"@a\nAC\nGT\n+\nIIII\n", "line 3: expected '+'"),
+        (b"@a\nAC\n+\nIII\n", "line 4: 3 qualities for 2 bases"),
+        (b"@a\nAC\n", "line 1: the file ends within this record"),
+        (b"@a\nAC\n+\n", "line 1: the file ends within this record"),
+        (b">a\nAC\n@b\nAC\n+\nII\n", "line 3: a FASTQ record stands where"),
+        (b">a\nAC>b\nAC\n", "line 2: a sequence runs into a '>'"),
+        (b">a\nAC\x01\n", "line 2: a sequence has the byte 0x01"),
+        (b"@a\0\nAC\n+\nII\n", "it has zero bytes"),
+        (b"@a\nAC\n+\0\nII\n", "it has zero bytes"),
+        (b"@a\nAC\n+\nI\0\n", "it has zero bytes"),
+        (b"PK\x03\x04", "is a zip archive"),
+        (b"7z\xbc\xaf\x27\x1c", "is a 7z archive"),
+        (b"\x04\x22\x4d\x18", "is compressed with LZ4"),
+        (b"CRAM\x03\0", "is CRAM"),
+        (b"NCBI.sra", "is an SRA archive"),
+        (&[&[b'a'; 257][..], b"ustar  \0"].concat(), "is a tar archive"),
+        (&gzip(&gzip(b">a\nAC\n")), "is compressed twice"),
+        (&gzip(b">a\nAC\n")[..20], "the gzip data is cut short"),
+        (&[&gzip(b">a\nAC\n")[..10], &[0xff; 30]].concat(), "the gzip data is corrupt"),
+        (&block(b">a\nAC\n"), "it lacks the empty block"),
+        (&bam[..bam.len() - 1], "the BAM data is cut short"),
+        (&[&bam[..], b"\x01\0\0\0\0"].concat(), "the BAM data is corrupt"),
+        (&bam.repeat(2), "another BAM file was joined to it"),
+    ];
+    for (bytes, cause) in cases {
+        for said in [refusal(file(bytes)), refusal(pipe(bytes))] {
+            assert!(said.contains(cause), "{cause}: {said}");
+        }
+    }
+    let shrunk = InputFile::seekable("reads", 99, |_| Ok(Box::new(&b">a\nAC\n"[..])));
+    assert!(read(shrunk, 100).unwrap_err().to_string().contains("it became shorter"));
+    for (text, only) in
+        [(&b">a\nAC\n"[..], SequenceFormat::Fastq), (b"@a\nAC\n+\nII\n", SequenceFormat::Fasta)]
+    {
+        let outcome =
+            cut_in_parallel(&[file(text)], &CutOptions::new(300), &|_, _| Ok(()), |contents, parts| {
+                read_records(contents, Some(only), &mut Sequences(parts, Vec::new()))
+            });
+        assert!(outcome.unwrap_err().to_string().contains("line 1: not FAST"));
     }
 }

@@ -8,6 +8,8 @@ use super::Line;
 pub const FASTQ_IN_FASTA: &str =
     "a FASTQ record stands where a sequence should; give FASTA and FASTQ as separate files or pipes";
 const JOINED: &str = "a sequence runs into a '>': was a file with no last line end joined to another?";
+const COMMENT: &str =
+    "a sequence has a ';' or a '#'. If a comment follows, it must begin a line of its own, in FASTA";
 const ZEROS: &str = "it has zero bytes: the file is unfinished or damaged, or a binary file was joined to it";
 const STRAY_CR: &str =
     "it has a carriage return (CR) within a line. If CRs end its lines, read it as <(tr '\\r' '\\n' < FILE)";
@@ -53,6 +55,7 @@ fn in_sequence(byte: u8) -> Option<String> {
         b'@' => Some(FASTQ_IN_FASTA.into()),
         b'>' => Some(JOINED.into()),
         b'\r' => Some(STRAY_CR.into()),
+        _ if super::begins_comment(byte) => Some(COMMENT.into()),
         b'\t' | b' '..=b'~' => None,
         _ => Some(binary(byte)),
     }

@@ -14,14 +14,12 @@ use std::{
 
 use super::{
     SequenceFormat,
-    bgzip::{BLOCK_HEADER_BYTES, is_block_header},
+    bgzip::{BLOCK_BYTES_MAX, BLOCK_HEADER_BYTES, END_MARKER, is_block_header},
     decode::{End, decode},
     decoded::{Damaged, Text},
 };
 use crate::InputFile;
 
-/// A bgzip block has at most this many bytes, before and after it is inflated.
-const BLOCK_BYTES_MAX: u64 = 64 << 10;
 const WINDOW_BYTES_MIN: u64 = 32 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 
@@ -64,6 +62,9 @@ impl Layout {
             let skip = first_record(text, self.format, bytes)?;
             return Ok(skip.map(|skip| Position { offset: range.start + skip, skip: 0 }));
         }
+        if is_near_unmarked_end(file, range.start)? {
+            return Ok(None);
+        }
         let mut raw = Vec::new();
         file.open_range(
             range.start..range.start + bytes.min(BLOCK_BYTES_MAX) + BLOCK_HEADER_BYTES as u64 - 1,
@@ -78,6 +79,16 @@ impl Layout {
         let skip = unless_damaged(first_record(text, self.format, (bytes - at as u64) / 2))?;
         Ok(skip.map(|skip| Position { offset: range.start + at as u64, skip }))
     }
+}
+
+/// A bgzip file without its end marker is judged by its last two blocks, so its last slice must have both.
+fn is_near_unmarked_end(file: &InputFile, offset: u64) -> io::Result<bool> {
+    let Some(bytes) = file.bytes().filter(|&bytes| bytes < offset + 3 * BLOCK_BYTES_MAX) else {
+        return Ok(false);
+    };
+    let mut end = Vec::new();
+    file.open_range(bytes.saturating_sub(END_MARKER.len() as u64)..bytes)?.read_to_end(&mut end)?;
+    Ok(end != END_MARKER)
 }
 
 /// Damage is left to be reported by the slice that reads through it, which knows the line.
