@@ -6,8 +6,8 @@ use utoipa::ToSchema;
 
 /// The most buckets that one proof is asked for.
 pub const PROOF_BUCKETS_MAX: usize = 4096;
-/// The longest text of a [`SequenceSearch`].
-pub const SEARCH_BYTES_MAX: usize = 20_000;
+/// The most letters in the sequences of a [`SequenceSearch`].
+pub const SEARCH_LETTERS_MAX: usize = 20_000;
 /// The longest request for a proof or a search, as JSON.
 pub const REQUEST_BYTES_MAX: usize = 60_000;
 /// How the message of a 503 begins while a notary reads a result for its first look-up. Ask the same server again.

@@ -167,6 +167,17 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
 }
 
 #[test]
+fn a_gene_is_found_whatever_its_layout_and_also_as_rna() {
+    let shell = Shell::new();
+    shell.write("gene.fa", ">gene\nGATTACAGGCCATGACGTTC\n");
+    shell.run("reference --k 11 --min-count 1 --out result gene.fa");
+    for lines in ["  GATTACAGGC\n\tCATGACGTTC", "   1 gattacaggc catga\n  16 cgttc", "GAUUACAGGCCAUGACGUUC"] {
+        shell.write("saved.fa", &format!(">gene\n{lines}\n"));
+        assert_eq!(shell.run("result query result --fasta saved.fa").1, "gene\t10\t10\t1\n", "{lines}");
+    }
+}
+
+#[test]
 fn a_graph_that_would_take_twice_the_memory_is_exported_within_it() {
     let shell = Shell::new();
     shell.run("lab reads --bases 90M --seed 1 --fasta --out many.fa");

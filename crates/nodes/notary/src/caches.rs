@@ -6,6 +6,8 @@ use std::{sync::Arc, time::Duration};
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, Listing, TaskId};
 use assay_program::{Program, Tally};
+use assay_store::Kind;
+use assay_tidewater::GraphIndex;
 
 use crate::{
     cache::{Evict, JobCache},
@@ -20,6 +22,10 @@ const PROGRAMS_MAX: u64 = 32;
 const LISTINGS_BYTES_MAX: u64 = 128 << 20;
 /// The index of a result takes about 0.5% of its size, and 100 MB at full size.
 const INDEXES_BYTES_MAX: u64 = 512 << 20;
+const _: () = assert!(
+    GraphIndex::MEMORY_BYTES_MAX + (4 << 20) * size_of::<PieceRef>() < INDEXES_BYTES_MAX as usize,
+    "an index that did not fit, with the names of four million shards, would be made again for every proof"
+);
 /// An input costs 0.6% of its size in memory, for its hash tree, and its whole size in scratch space if another
 /// notary holds it. This is 64 of the largest parts.
 const INPUTS_BYTES_MAX: u64 = 8 << 30;
@@ -45,7 +51,8 @@ pub(crate) struct Caches {
     pub listings: JobCache<(), Arc<Listing>>,
     /// Never evicted by job, since they are all of jobs that have ended, and one may have taken minutes to make.
     pub indexes: JobCache<(), Arc<ResultIndex>>,
-    pub inputs: JobCache<PieceRef, Piece>,
+    /// A piece may stand for its file in the store. Equal bytes of another kind are another file, which is deleted at another time.
+    pub inputs: JobCache<(Kind, PieceRef), Piece>,
     pub tables: JobCache<Root, Arc<PieceTable>>,
     /// By plan, tally round and source: a tally for each task that reads the source.
     pub tallies: JobCache<(Hash, u8, TallySource), Arc<[Tally]>>,

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use assay_commitment::{Extent, Mismatch, Piece, PieceRef, PieceWriter};
 use assay_dataflow::JobId;
-use assay_store::{Key, Kind};
+use assay_store::{Key, Kind, Object};
 use futures::TryStreamExt;
 
 use crate::{
@@ -24,10 +24,12 @@ impl Notary {
         let open = async {
             match self.own_copy(key, name).await {
                 Some(piece) => Ok(piece),
-                None => self.copy_from_store(key, name).await,
+                None => {
+                    self.copy_from_store(name, SMALL_INPUT_BYTES_MAX, self.store.read(key, name.bytes)).await
+                }
             }
         };
-        self.caches.inputs.get(job, name, open).await
+        self.caches.inputs.get(job, (kind, name), open).await
     }
 
     async fn own_copy(&self, key: Key, name: PieceRef) -> Option<Piece> {
@@ -42,12 +44,17 @@ impl Notary {
         verified.ok().map(Piece::sent_unchecked)
     }
 
-    async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {
+    /// What `read` gives: in memory up to `memory_bytes_max`, and else in scratch space.
+    pub async fn copy_from_store(
+        &self,
+        name: PieceRef,
+        memory_bytes_max: usize,
+        read: impl Future<Output = Result<Object, assay_store::Error>>,
+    ) -> Result<Piece, Error> {
         let _permit = self.fetches.acquire().await;
-        let _claim =
-            self.disk.claim(if name.bytes > SMALL_INPUT_BYTES_MAX as u64 { name.bytes } else { 0 })?;
-        let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
-        let mut chunks = self.store.read(key, name.bytes).await.map_err(|error| self.lost_or(error))?.chunks;
+        let _claim = self.disk.claim(if name.bytes > memory_bytes_max as u64 { name.bytes } else { 0 })?;
+        let mut writer = PieceWriter::new(&self.scratch, memory_bytes_max).expecting(name);
+        let mut chunks = read.await.map_err(|error| self.lost_or(error))?.chunks;
         while let Some(chunk) = chunks.try_next().await? {
             writer = blocking(move || Ok(writer.write_all(&chunk).map(|()| writer)?)).await?;
         }

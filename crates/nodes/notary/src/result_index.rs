@@ -8,10 +8,10 @@ use std::{
 };
 
 use assay_api::lookup::INDEXING;
-use assay_commitment::PieceRef;
+use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::JobId;
-use assay_store::Kind;
-use assay_tidewater::{GraphIndex, ProofPlan, ShardIndex};
+use assay_store::{Excerpt, Key, Kind};
+use assay_tidewater::{GraphIndex, ProofPlan, ShardIndex, SpanPlace};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -23,6 +23,10 @@ use crate::{
 
 /// How long a request waits for an index, before it is told to ask again.
 const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Most spans are so small that their cost is all waiting.
+const SPANS_AT_ONCE: usize = 8;
+/// Only a span with a huge bucket is longer. It lies in scratch space until its part of the proof is written.
+const SPAN_MEMORY_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct ResultIndex {
     pub graph: GraphIndex,
@@ -42,24 +46,18 @@ impl ResultIndex {
         plan: &ProofPlan,
         out: &mut impl Write,
     ) -> Result<(), Error> {
-        let open = |shard: usize| {
-            let notary = notary.clone();
-            let job = self.job;
-            let name = self.shards[shard];
+        let read = |SpanPlace { shard, offset, name }| {
+            let (notary, key) = (notary.clone(), Kind::Result.key(self.job, self.shards[shard].hash));
             tokio::spawn(async move {
-                let opened = notary.open_stored(job, Kind::Result, name).await;
-                if opened.is_err() {
-                    notary.check_not_deleted(job).await?;
-                }
-                opened
+                notary.try_two_copies(key.job, || notary.read_span(key, Excerpt { offset, name })).await
             })
         };
-        let mut shards = stream::iter(plan.shards()).map(open).buffered(notary.core_count);
-        let next_shard = || {
-            let opened = Handle::current().block_on(shards.next()).expect("the plan lists each shard");
-            Ok(opened??)
+        let mut spans = stream::iter(plan.spans()).map(read).buffered(SPANS_AT_ONCE);
+        let next_span = || {
+            let read = Handle::current().block_on(spans.next()).expect("the plan lists each span");
+            Ok(read??)
         };
-        Ok(plan.write(next_shard, out)?)
+        Ok(plan.write(next_span, out)?)
     }
 }
 
@@ -78,19 +76,28 @@ impl Notary {
     async fn index_result(&self, job: JobId) -> Result<Arc<ResultIndex>, Error> {
         let listing = self.listing(job).await?;
         let (text_hashes, shards) = GraphIndex::files_in(&listing)?;
-        let reading = stream::iter(shards.clone()).map(|name| self.index_any_copy(job, name));
+        let reading = stream::iter(shards.clone())
+            .map(|name| self.try_two_copies(job, move || self.index_shard(job, name)));
         let indexes = reading.buffered(self.core_count).try_collect().await?;
         let graph = self.compute(job, move || Ok(GraphIndex::new(text_hashes, indexes)?)).await?;
         Ok(Arc::new(ResultIndex { graph, job, shards }))
     }
 
     /// The store finds a large copy damaged only at its end, and then passes it over.
-    async fn index_any_copy(&self, job: JobId, name: PieceRef) -> Result<ShardIndex, Error> {
-        if let Ok(index) = self.index_shard(job, name).await {
-            return Ok(index);
+    async fn try_two_copies<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        job: JobId,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        if let Ok(read) = read().await {
+            return Ok(read);
         }
         self.check_not_deleted(job).await?;
-        self.index_shard(job, name).await
+        read().await
+    }
+
+    async fn read_span(&self, shard: Key, span: Excerpt) -> Result<Piece, Error> {
+        self.copy_from_store(span.name, SPAN_MEMORY_BYTES_MAX, self.store.read_excerpt(shard, span)).await
     }
 
     async fn index_shard(&self, job: JobId, name: PieceRef) -> Result<ShardIndex, Error> {

@@ -2,20 +2,21 @@
 
 import { byId, call, count, element, isolated, note, show } from "./common.js";
 
-const LETTERS_MAX = 20_000;
+const REQUEST_BYTES_MAX = 60_000;
 const RETRY_MS = 2_000;
 
 const alert = (text) => element("p", { className: "alert" }, text);
 const row = (tag, name, ...numbers) =>
   element("tr", {}, element(tag, { className: "text" }, name), numbers.map((number) => element(tag, {}, number)));
 
-function draw(found, { params, grid_key }) {
+function draw(text, found, { params, grid_key }) {
   const share = ({ kmers, solid }) => (kmers ? ` (${Math.floor((100 * solid) / kmers)}%)` : "");
   const rows = found.map((it) => row("td", isolated(it.name), count(it.kmers), count(it.solid) + share(it), count(it.median_count)));
   const head = row("th", "Sequence", "K\u2011mers", "Solid", "Median count");
   show(
     "found",
     element("table", {}, element("thead", {}, head), element("tbody", {}, rows)),
+    found.length === 1 && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
     found.some(({ kmers }) => kmers === 0) && alert(`A sequence has no k-mer unless ${params.k} letters in a row are all A, C, G or T.`),
     note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the receipt:`),
     element("code", {}, `assay result query ${location.origin}${location.pathname} --fasta FILE --grid-key ${grid_key}`),
@@ -23,7 +24,7 @@ function draw(found, { params, grid_key }) {
 }
 
 async function search(api, text) {
-  if (text.length > LETTERS_MAX) throw new Error("that is too much to search for here; `assay result query` takes any amount");
+  if (new Blob([JSON.stringify({ text })]).size > REQUEST_BYTES_MAX) throw new Error("that is too much to search for here; `assay result query` takes any amount");
   show("found", note("Searching…"));
   for (;;) {
     try {
@@ -44,7 +45,8 @@ export function offerSearch(api, result) {
     event.preventDefault();
     button.disabled = true;
     try {
-      draw(await search(api, form.elements.text.value), result);
+      const text = form.elements.text.value;
+      draw(text, await search(api, text), result);
     } catch (error) {
       show("found", alert(`Sorry, ${error.message}.`));
     }

@@ -46,8 +46,10 @@ use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
 pub use packing::{PackedFor, Packing, WrongPacking};
 pub use params::{BadParams, Params};
-pub use reference::{Resources, reference};
-pub use result::query::{Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, query};
+pub use reference::{Resources, reference, reference_with_inputs};
+pub use result::query::{
+    Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, SpanPlace, query,
+};
 pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_of, unchecked_root_of};
 
 /// The name by which pipelines, runners and receipts refer to this program.

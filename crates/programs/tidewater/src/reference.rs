@@ -21,8 +21,8 @@ use std::{
 use assay_commitment::{Extent, Hash, Piece, PieceRef};
 use assay_dataflow::{Extra, ResultFile, TaskId};
 use assay_program::{
-    CutOptions, DECODER_BYTES_MAX, DECODERS_MAX, Fault, InputFile, Program, Scratch, Sink, Workspace,
-    in_parallel,
+    CutOptions, DECODER_BYTES_MAX, DECODERS_MAX, Fault, InputFile, InputSummary, Program, Scratch, Sink,
+    Workspace, in_parallel,
 };
 use tempfile::{NamedTempFile, TempPath};
 
@@ -77,6 +77,16 @@ pub fn reference(
     out: &Path,
     resources: Resources,
 ) -> Result<Hash, Error> {
+    Ok(reference_with_inputs(files, params, out, resources)?.0)
+}
+
+/// Like [`reference()`], and also returns what was read of each file.
+pub fn reference_with_inputs(
+    files: &[InputFile],
+    params: Params,
+    out: &Path,
+    resources: Resources,
+) -> Result<(Hash, Vec<InputSummary>), Error> {
     let is_new = !out.exists();
     at(out, |out| Ok(fs::create_dir_all(out)?))?;
     if at(out, |out| Ok(fs::read_dir(out)?.next().is_some()))? {
@@ -90,7 +100,12 @@ pub fn reference(
     result
 }
 
-fn run(files: &[InputFile], params: Params, out: &Path, resources: Resources) -> Result<Hash, Error> {
+fn run(
+    files: &[InputFile],
+    params: Params,
+    out: &Path,
+    resources: Resources,
+) -> Result<(Hash, Vec<InputSummary>), Error> {
     let scratch = at(out, |out| Ok(tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?))?;
     let (scratch, staged) = (scratch.path(), &scratch.path().join("result"));
     at(staged, |staged| Ok(fs::create_dir_all(staged.join(SHARD_FOLDER))?))?;
@@ -100,7 +115,7 @@ fn run(files: &[InputFile], params: Params, out: &Path, resources: Resources) ->
     let decoders = files.iter().filter(|file| file.needs_large_decoder()).take(decoders_max).count();
     let memory_bytes = resources.memory_bytes.saturating_sub(decoders as u64 * DECODER_BYTES_MAX);
     let mapping = LocalExecutor::new(scratch, staged, Resources { memory_bytes, ..resources });
-    let (job, mut outputs) = mapping.map(files, params, decoders)?;
+    let (job, mut outputs, inputs) = mapping.map(files, params, decoders)?;
 
     let executor = LocalExecutor::new(scratch, staged, resources);
     for stage in SHUFFLE..job.pipeline.stages.len() as u8 {
@@ -108,7 +123,7 @@ fn run(files: &[InputFile], params: Params, out: &Path, resources: Resources) ->
     }
     let root = outputs[0].read(ROOT_PIECE).map_err(Fault::from)?;
     at(out, |out| Ok(publish(staged, out)?))?;
-    Ok(Hash(root[..].try_into().expect("the last task writes a hash")))
+    Ok((Hash(root[..].try_into().expect("the last task writes a hash")), inputs))
 }
 
 /// Runs tasks on this machine's threads, and keeps their outputs in scratch files.
@@ -131,20 +146,20 @@ impl<'a> LocalExecutor<'a> {
         Self { scratch, staged, threads, room_bytes }
     }
 
-    /// Cuts the files and counts the parts, side by side. Returns a job with as many mappers as that took, and their
-    /// outputs. Neither the order of the parts nor which mapper took which shows in the result.
+    /// Cuts the files and counts the parts, side by side. Returns a job with as many mappers as that took, their
+    /// outputs, and what was read. Neither the order of the parts nor which mapper took which shows in the result.
     fn map(
         &self,
         files: &[InputFile],
         params: Params,
         decoders: usize,
-    ) -> Result<(KmerJob, Vec<SpooledOutput>), Error> {
+    ) -> Result<(KmerJob, Vec<SpooledOutput>, Vec<InputSummary>), Error> {
         let reducers = (REDUCERS_PER_THREAD * self.threads).clamp(REDUCERS_MIN, 2000) as u32;
         let mut widths = Overrides { mappers: Some(1), reducers: Some(reducers), graph_tasks: None };
         let draft = plan::draft(params, 0, FleetSize::default(), widths).pipeline;
         let (job, has_failed) = (&KmerJob::new(&draft)?, &AtomicBool::new(false));
         let mapped = &Mutex::new((Vec::new(), Vec::new()));
-        thread::scope(|scope| {
+        let inputs = thread::scope(|scope| {
             let (sender, parts) = mpsc::sync_channel(self.threads);
             let mappers =
                 Vec::from_iter(std::iter::repeat_n(Arc::new(Mutex::new(parts)), self.threads).map(|parts| {
@@ -175,7 +190,7 @@ impl<'a> LocalExecutor<'a> {
             (Some(outputs.len() as u32), Some(usual.stage(plan::GRAPH).tasks));
         let mut job = KmerJob::new(&plan::finish(&draft, widths, &sizes))?;
         plan::set_witnesses(&mut job.pipeline, Witnesses::None);
-        Ok((job, outputs))
+        Ok((job, outputs, inputs))
     }
 
     /// Runs one mapper after another until the parts end, and lists the bytes that each read, and its output.

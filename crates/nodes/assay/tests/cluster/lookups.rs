@@ -1,8 +1,11 @@
 //! Looking up sequences in a result that stays on the grid, and resuming its downloads.
 
-use std::{collections::HashMap, process::Command};
+use std::{collections::HashMap, process::Command, time::Duration};
 
-use assay_lab::{Role, waiting::block_on};
+use assay_lab::{
+    Role,
+    waiting::{block_on, until},
+};
 use axum::http::{StatusCode, Uri};
 use reqwest::header::HeaderMap;
 use serde_json::json;
@@ -127,6 +130,48 @@ fn a_pasted_sequence_keeps_its_kmers_however_it_is_laid_out() {
     for text in [as_in_genbank, groups.join("\n\t"), groups.join("\u{a0}")] {
         assert_eq!(search(&text), search(&study.gene));
     }
+}
+
+#[test]
+fn the_page_takes_a_list_of_kmers_as_query_does_and_says_when_it_joins_lines() {
+    let study = Study::new("--coordinators 1 --notaries 1 --workers 2");
+    let solid = Vec::from_iter(study.truth().into_iter().filter(|&(_, count)| count > 0).step_by(40).take(3));
+    let list = String::from_iter(solid.iter().map(|(kmer, _)| format!("{kmer}\n")));
+    let fastq = format!("@read\n{}\n+\n{}\n", solid[0].0, "5".repeat(31));
+    let script = format!(
+        "const form = await until(() => document.querySelector('#search:not([hidden]) form')), shown = [];
+        for (const text of {}) {{
+            form.elements.text.value = text;
+            form.querySelector('button').click();
+            await until(() => !form.querySelector('button').disabled);
+            const rows = [...document.querySelectorAll('#found tbody tr')];
+            const isJoined = document.body.textContent.includes('read as one sequence');
+            shown.push(isJoined ? 'joined' : rows.map(({{ cells }}) => [cells[0].textContent, Number(cells[3].textContent)]));
+        }}
+        return shown;",
+        json!([list, fastq, format!("{}\n{}", &study.gene[..60], &study.gene[60..120])])
+    );
+    assert_eq!(browser(&study.page, &script), json!([solid, [["read", solid[0].1]], "joined"]));
+}
+
+/// A notary that checked or copied the whole shard would find the damage, and would have no other copy to turn to.
+#[test]
+fn a_look_up_reads_only_the_spans_that_it_proves() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 2");
+    let job = Reads::new("4M", 1).submit(&cluster, "--wait --min-count 1 --reducers 1 --graph-tasks 2");
+    let folder = fetch(&cluster, job);
+    let page = run(&cluster, &format!("job publish {job}")).trim().to_string();
+    let prove =
+        |bucket: u32| post(page.replace("/results/", "/v1/public/results/") + "/proof", json!([bucket]));
+    until("the index", Duration::from_secs(120), || Ok((prove(0) == 200).then_some(()))).unwrap();
+
+    let mut shard = fs::read(folder.join("graph/0000001.shard")).unwrap();
+    assert!(shard.len() > 200_000, "it has too few spans");
+    let name = Hash::of(&shard).to_string();
+    let stored = files_in(cluster.dir()).into_iter().find(|path| path.ends_with(format!("result/{name}")));
+    shard[500] ^= 1;
+    fs::write(stored.unwrap(), shard).unwrap();
+    assert_eq!([prove((1 << 21) - 1), prove(1 << 20)].map(|status| status == 200), [true, false]);
 }
 
 #[test]

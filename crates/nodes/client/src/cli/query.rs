@@ -102,6 +102,7 @@ impl Query {
         let stdin;
         let sequences: Vec<&str> = if self.kmers == ["-"] {
             stdin = io::read_to_string(io::stdin())?;
+            let stdin = stdin.trim_start_matches('\u{feff}');
             ensure!(!stdin.starts_with('>'), "the standard input is FASTA: give it as --fasta -");
             stdin.split_whitespace().collect()
         } else {

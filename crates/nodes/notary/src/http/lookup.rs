@@ -1,5 +1,7 @@
 //! Look-ups in a k-mer result: proofs for clients, and searches for browsers, which cannot check one.
 
+mod pasted;
+
 use std::{
     io::{BufWriter, Read, Seek},
     sync::Arc,
@@ -7,7 +9,7 @@ use std::{
 
 use assay_api::{
     Problem,
-    lookup::{PROOF_BUCKETS_MAX, SEARCH_BYTES_MAX, SequenceFound, SequenceSearch},
+    lookup::{PROOF_BUCKETS_MAX, REQUEST_BYTES_MAX, SEARCH_LETTERS_MAX, SequenceFound, SequenceSearch},
 };
 use assay_program::InputFile;
 use assay_tidewater::{Coverage, Search};
@@ -19,6 +21,7 @@ use axum::{
 use futures::stream;
 use tokio::runtime::Handle;
 
+use self::pasted::Pasted;
 use super::{Downloading, NotaryApi, invalid};
 use crate::{
     error::Error,
@@ -70,28 +73,24 @@ pub async fn search(
     search: Result<Json<SequenceSearch>, JsonRejection>,
 ) -> Result<Json<Vec<SequenceFound>>, Problem> {
     let Json(SequenceSearch { text }) = search.map_err(invalid)?;
-    if text.len() > SEARCH_BYTES_MAX {
+    if text.len() > REQUEST_BYTES_MAX {
         return Err(too_much().into());
     }
     let _slot = api.downloads.queue(reader).await?;
     let index = api.notary.result_index(job).await?;
     let notary = api.notary.clone();
-    let found = api.notary.compute(job, move || find(&notary, &index, text.trim())).await?;
+    let found = api.notary.compute(job, move || find(&notary, &index, &text)).await?;
     let describe =
         |Coverage { name, kmers, solid, median_count }| SequenceFound { name, kmers, solid, median_count };
     Ok(Json(found.into_iter().map(describe).collect()))
 }
 
-/// A sequence that is copied from a database's page or a paper is indented, grouped and numbered. None of that breaks it.
-fn pasted_as_fasta(text: &str) -> String {
-    let is_layout = |letter: char| letter.is_whitespace() || letter.is_ascii_digit();
-    let tidy = |line: &str| if line.starts_with('>') { line.to_owned() } else { line.replace(is_layout, "") };
-    let header = (!text.starts_with('>')).then_some(">sequence");
-    header.into_iter().chain(text.lines()).map(|line| tidy(line.trim()) + "\n").collect()
-}
-
 fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Coverage>, Error> {
-    let fasta = InputFile::in_memory("the search", pasted_as_fasta(text).as_bytes());
+    let pasted = Pasted::read(text, index.graph.params().k);
+    if pasted.letters > SEARCH_LETTERS_MAX {
+        return Err(too_much());
+    }
+    let fasta = InputFile::in_memory("the search", pasted.file.as_bytes());
     let runtime = Handle::current();
     let search = Search::new(index.graph.params(), 1, |lookup| {
         let _in_runtime = runtime.enter();

@@ -17,7 +17,7 @@ use assay_program::in_parallel;
 
 pub use self::{
     folder::LocalGraph,
-    index::{GraphIndex, ShardIndex},
+    index::{GraphIndex, ShardIndex, SpanPlace},
     lookup::Lookup,
     proof::ProofPlan,
     sequences::Coverage,

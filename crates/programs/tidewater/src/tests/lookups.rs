@@ -50,9 +50,12 @@ impl Served {
 
     fn prove(&self, buckets: &[u32]) -> Vec<u8> {
         let plan = self.index.plan(buckets, 1000).unwrap();
-        let mut shards = plan.shards().into_iter().map(|shard| self.shards[shard].clone());
+        let mut spans = plan.spans().into_iter().map(|crate::SpanPlace { shard, offset, name }| {
+            let range = offset as usize..(offset + name.bytes) as usize;
+            Piece::verify(name, self.shards[shard].to_bytes().unwrap().slice(range)).unwrap()
+        });
         let mut proof = Vec::new();
-        plan.write(|| Ok(shards.next().unwrap()), &mut proof).unwrap();
+        plan.write(|| Ok(spans.next().unwrap()), &mut proof).unwrap();
         proof
     }
 

@@ -2,11 +2,7 @@
 //!
 //! It is worked out from the shards, and nobody has to trust it. A wrong index only gives proofs that fail.
 
-use std::{
-    io::{BufRead, Read},
-    ops::Range,
-    path::Path,
-};
+use std::{io::BufRead, ops::Range, path::Path};
 
 use assay_commitment::{Hash, Piece, PieceRef};
 use assay_dataflow::Listing;
@@ -47,8 +43,7 @@ pub struct ShardIndex {
 
 /// Some whole buckets that follow each other in a shard. A proof reads a span, or else uses its hashes.
 pub(super) struct Span {
-    pub shard: usize,
-    pub bytes: Range<u64>,
+    pub place: SpanPlace,
     /// The bucket that its first frame counts from.
     base: u32,
     /// The first and the last of these are not empty.
@@ -56,10 +51,20 @@ pub(super) struct Span {
     pub subtrees: Box<[(u32, Hash)]>,
 }
 
+/// A range of a shard that a proof reads.
+#[derive(Clone, Copy)]
+pub struct SpanPlace {
+    /// The shard's number.
+    pub shard: usize,
+    /// Where in the shard it begins.
+    pub offset: u64,
+    /// Its own hash and size, by which it is checked without the rest of the shard.
+    pub name: PieceRef,
+}
+
 impl Span {
-    pub fn frames(&self, shard: &Piece) -> FrameReader<impl BufRead> {
-        let bytes = shard.reader_at(self.bytes.start).take(self.bytes.end - self.bytes.start);
-        FrameReader::new(bytes, self.base..self.buckets.end)
+    pub fn frames(&self, bytes: &Piece) -> FrameReader<impl BufRead> {
+        FrameReader::new(bytes.reader(), self.base..self.buckets.end)
     }
 }
 
@@ -76,35 +81,41 @@ impl ShardIndex {
         let header = ShardHeader::read(&mut shard)?;
         let mut frames = FrameReader::new(shard, header.buckets.clone());
         let mut framing = FrameWriter::new(header.buckets.start);
-        let mut start = header.encode().len() as u64;
-        let mut end = start;
+        let mut offset = header.encode().len() as u64;
+        let mut bytes = blake3::Hasher::new();
         let mut index = Self { header, spans: Vec::new() };
         let mut leaves: Vec<Leaf> = Vec::new();
         while let Some(bucket) = frames.advance()? {
-            if end - start >= SPAN_BYTES && leaves.last().is_some_and(|leaf| leaf.bucket != bucket) {
-                index.add_span(start..end, &leaves);
+            if bytes.count() >= SPAN_BYTES && leaves.last().is_some_and(|leaf| leaf.bucket != bucket) {
+                index.add_span(offset, &bytes, &leaves);
                 leaves.clear();
-                start = end;
+                offset += bytes.count();
+                bytes.reset();
             }
             add_to_leaves(&mut leaves, bucket, frames.payload());
-            end += framing.frame(bucket, frames.payload()).len() as u64;
+            bytes.update(framing.frame(bucket, frames.payload()));
         }
         frames.finish()?;
-        index.add_span(start..end, &leaves);
+        index.add_span(offset, &bytes, &leaves);
         Ok(index)
     }
 
-    fn add_span(&mut self, bytes: Range<u64>, leaves: &[Leaf]) {
+    fn add_span(&mut self, offset: u64, bytes: &blake3::Hasher, leaves: &[Leaf]) {
         let (Some(first), Some(last)) = (leaves.first(), leaves.last()) else { return };
         let buckets = first.bucket..last.bucket + 1;
         let mut forest = MerkleForest::new(buckets.clone());
         leaves.iter().for_each(|leaf| forest.push(leaf.bucket, leaf.hash));
         let base = self.spans.last().map_or(self.header.buckets.start, |span| span.buckets.end - 1);
-        self.spans.push(Span { shard: 0, bytes, base, buckets, subtrees: forest.finish().into() });
+        let name = PieceRef { hash: bytes.finalize().into(), bytes: bytes.count() };
+        let place = SpanPlace { shard: 0, offset, name };
+        self.spans.push(Span { place, base, buckets, subtrees: forest.finish().into() });
     }
 }
 
 impl GraphIndex {
+    /// The most [memory](Self::memory_bytes) that the index of any result takes. No two spans or subtrees share a bucket.
+    pub const MEMORY_BYTES_MAX: usize = BUCKETS as usize * (size_of::<Span>() + size_of::<(u32, Hash)>());
+
     /// The hashes of a result's spectrum and summary, and its shards in order.
     pub fn files_in(listing: &Listing) -> Result<([Hash; 2], Vec<PieceRef>), Fault> {
         let hash_of = |path| {
@@ -126,7 +137,9 @@ impl GraphIndex {
                 "a shard does not start where the previous one ends",
             )?;
             covered = index.header.buckets.end;
-            spans.extend(index.spans.into_iter().map(|span| Span { shard, ..span }));
+            spans.extend(
+                index.spans.into_iter().map(|span| Span { place: SpanPlace { shard, ..span.place }, ..span }),
+            );
         }
         require(covered == BUCKETS, "the last shards are missing")?;
         let mut forest = MerkleForest::new(0..BUCKETS);

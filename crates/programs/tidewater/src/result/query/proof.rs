@@ -19,7 +19,7 @@ use assay_commitment::{Hash, Piece};
 use assay_program::Fault;
 
 use super::{
-    index::{GraphIndex, add_to_leaves},
+    index::{GraphIndex, SpanPlace, add_to_leaves},
     lookup::Lookup,
 };
 use crate::{
@@ -167,7 +167,7 @@ impl GraphIndex {
             for span in first..self.spans.len().min(last + 1) {
                 if plan.spans.last() < Some(&span) {
                     plan.spans.push(span);
-                    plan.bytes += self.spans[span].bytes.end - self.spans[span].bytes.start;
+                    plan.bytes += self.spans[span].place.name.bytes;
                 }
             }
             if plan.bytes >= bytes_max {
@@ -180,22 +180,20 @@ impl GraphIndex {
 }
 
 impl ProofPlan<'_> {
-    /// The numbers of the shards that it reads, in order.
-    pub fn shards(&self) -> Vec<usize> {
-        let mut shards: Vec<_> = self.spans.iter().map(|&span| self.index.spans[span].shard).collect();
-        shards.dedup();
-        shards
+    /// The spans that it reads, in order.
+    pub fn spans(&self) -> Vec<SpanPlace> {
+        self.spans.iter().map(|&span| self.index.spans[span].place).collect()
     }
 
-    /// How much of them it reads.
+    /// The size of them all.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// Writes the proof. `next_shard` must give each of [`shards`](Self::shards) in turn.
+    /// Writes the proof. `next_span` must give each of [`spans`](Self::spans) in turn.
     pub fn write(
         &self,
-        mut next_shard: impl FnMut() -> io::Result<Piece>,
+        mut next_span: impl FnMut() -> io::Result<Piece>,
         out: &mut impl Write,
     ) -> Result<(), Fault> {
         let mut head = Vec::new();
@@ -206,13 +204,10 @@ impl ProofPlan<'_> {
             ProofWriter { out, frames: FrameWriter::new(0), hidden: MerkleForest::new(0..BUCKETS) };
         let spans = &self.index.spans;
         let mut unread = 0;
-        for in_shard in self.spans.chunk_by(|&a, &b| spans[a].shard == spans[b].shard) {
-            let shard = next_shard()?;
-            for &span in in_shard {
-                self.hide_spans(unread..span, &mut proof.hidden);
-                self.read_span(span, &shard, &mut proof)?;
-                unread = span + 1;
-            }
+        for &span in &self.spans {
+            self.hide_spans(unread..span, &mut proof.hidden);
+            self.read_span(span, &next_span()?, &mut proof)?;
+            unread = span + 1;
         }
         self.hide_spans(unread..spans.len(), &mut proof.hidden);
         Ok(proof.end_gap(BUCKETS)?)
@@ -224,16 +219,16 @@ impl ProofPlan<'_> {
     }
 
     /// Shows each bucket that is wanted, or is next to an empty one that is.
-    fn read_span(&self, at: usize, shard: &Piece, proof: &mut ProofWriter<impl Write>) -> Result<(), Fault> {
+    fn read_span(&self, at: usize, span: &Piece, proof: &mut ProofWriter<impl Write>) -> Result<(), Fault> {
         let spans = &self.index.spans;
         let mut leaves = Vec::new();
-        let mut frames = spans[at].frames(shard);
+        let mut frames = spans[at].frames(span);
         while let Some(bucket) = frames.advance()? {
             add_to_leaves(&mut leaves, bucket, frames.payload());
         }
         let mut after_previous = spans[..at].last().map_or(0, |span| span.buckets.end);
         let next_span = spans.get(at + 1).map_or(BUCKETS, |span| span.buckets.start);
-        let mut frames = spans[at].frames(shard);
+        let mut frames = spans[at].frames(span);
         let mut upcoming = frames.advance()?;
         for (place, leaf) in leaves.iter().enumerate() {
             let next = leaves.get(place + 1).map_or(next_span, |leaf| leaf.bucket);

@@ -28,7 +28,7 @@ pub struct Coverage {
 }
 
 impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F> {
-    /// The coverage of each record of a FASTA or FASTQ file.
+    /// The coverage of each record of a FASTA or FASTQ file. Blanks and digits in a sequence are only layout, and U is T.
     pub fn coverage(&self, file: &InputFile) -> Result<Vec<Coverage>, E> {
         let mut reader = SequenceReader {
             window: KmerWindow::new(self.params.k),
@@ -46,6 +46,15 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F
         read.map_err(Error::Input)?;
         reader.look_up_batch()?;
         Ok(reader.finished)
+    }
+}
+
+/// `None` for layout: a gene that is copied from a database's page or a paper is indented, grouped and numbered.
+fn as_dna(letter: u8) -> Option<u8> {
+    match letter {
+        b' ' | b'\t' | b'0'..=b'9' => None,
+        b'U' | b'u' => Some(b'T'),
+        _ => Some(letter),
     }
 }
 
@@ -112,7 +121,7 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Records 
             self.current.header.extend(text);
         } else if line == Line::Sequence {
             let before = self.batch.len();
-            self.batch.extend(text.iter().filter_map(|&letter| self.window.push(letter)));
+            self.batch.extend(text.iter().filter_map(|&letter| self.window.push(as_dna(letter)?)));
             self.current.kmers_in_batch += self.batch.len() - before;
         }
         if self.batch.len() >= BATCH_KMERS
