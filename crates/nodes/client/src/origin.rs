@@ -3,12 +3,19 @@
 //! Nobody signs it. It shows damage, and stops mistakes such as adding the same reads twice, but proves nothing to a
 //! stranger, who can check the parents' receipts and merge them again.
 
-use std::{collections::BTreeSet, fs, path::Path};
+pub(crate) mod overlap;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{RECEIPT_FILE, RemainingRisk, numeric_params};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
+use assay_program::InputSummary;
 use assay_tidewater::{Machine, MergeRule};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -39,8 +46,11 @@ pub(crate) struct Ancestry {
     pub min_qualities: BTreeSet<u64>,
     /// That of all the signed results that went into it, directly or through earlier merges. `None` if there were none.
     pub risk: Option<RemainingRisk>,
-    /// The root of every result that was added into it, directly or through earlier sums.
+    /// The root of every result of which it has some counts, directly or through earlier merges.
     summed: BTreeSet<Hash>,
+    /// The files that those counts are of. Release 0.5.0 did not record them.
+    #[serde(default)]
+    inputs: Vec<InputSummary>,
 }
 
 /// A result that went into a merge.
@@ -100,24 +110,56 @@ impl Ancestry {
             min_qualities: [min_quality].into(),
             risk: None,
             summed: BTreeSet::new(),
+            inputs: Vec::new(),
         }
     }
 
+    pub fn of_files(self, inputs: Vec<InputSummary>) -> Self {
+        Self { inputs, ..self }
+    }
+
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
-    pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>) -> anyhow::Result<Self> {
+    pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>, allow_repeats: bool) -> anyhow::Result<Self> {
         for (at, input) in inputs.iter().enumerate() {
             inputs[..at].iter().try_for_each(|earlier| earlier.check_beside(input, rule))?;
         }
+        if rule == MergeRule::Sum && !allow_repeats {
+            check_reads_are_distinct(&inputs)?;
+        }
         let counted = if rule == MergeRule::Subtract { &inputs[..1] } else { &inputs };
-        let summed = inputs.iter().filter(|_| rule == MergeRule::Sum).flat_map(MergeInput::roots).collect();
+        let summed = counted.iter().flat_map(MergeInput::roots).collect();
         let risks = Vec::from_iter(inputs.iter().filter_map(|input| input.ancestry.risk.clone()));
         Ok(Self {
             rule: Some(rule),
             risk: (!risks.is_empty()).then(|| RemainingRisk::of_any(risks)),
             min_qualities: counted.iter().flat_map(|input| &input.ancestry.min_qualities).copied().collect(),
             summed,
+            inputs: counted.iter().flat_map(MergeInput::files).cloned().collect(),
             parents: inputs.into_iter().map(|input| input.parent).collect(),
         })
+    }
+}
+
+fn check_reads_are_distinct(inputs: &[MergeInput]) -> anyhow::Result<()> {
+    let refuse = |places: [usize; 2], source: String| {
+        let [name, other_name] = places.map(|at| &inputs[at].parent.name);
+        bail!(
+            "{name} and {other_name} both hold reads of {source}, so a sum would count those twice. If that is meant, or \
+             they share no k-mer, give --allow-repeats"
+        )
+    };
+    let mut holders = BTreeMap::new();
+    for (at, input) in inputs.iter().enumerate() {
+        for root in input.roots() {
+            let first = *holders.entry(root).or_insert(at);
+            if first != at {
+                return refuse([first, at], format!("the result with root {root}"));
+            }
+        }
+    }
+    match overlap::shared_file(inputs.iter().map(MergeInput::files)) {
+        Some((file, places)) => refuse(places, file.shown().name),
+        None => Ok(()),
     }
 }
 
@@ -144,11 +186,19 @@ impl MergeInput {
         let receipt = signed.receipt;
         let min_quality = numeric_params(&receipt.program).get("min_quality").copied().unwrap_or(0);
         let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key };
-        let ancestry = Ancestry { risk: Some(receipt.shown_risk()), ..Ancestry::counted(min_quality) };
+        let ancestry = Ancestry {
+            risk: Some(receipt.shown_risk()),
+            ..Ancestry::counted(min_quality).of_files(receipt.inputs)
+        };
         Ok(input(receipt.root, Some(said), ancestry))
     }
 
-    /// Its own root, and those that were added into it.
+    /// The files of which it has counts.
+    fn files(&self) -> &[InputSummary] {
+        if self.is_empty { &[] } else { &self.ancestry.inputs }
+    }
+
+    /// Its own root, and those of which it has counts.
     fn roots(&self) -> impl Iterator<Item = Hash> {
         self.ancestry.summed.iter().copied().chain((!self.is_empty).then_some(self.parent.root))
     }
@@ -161,12 +211,6 @@ impl MergeInput {
         );
         if rule != MergeRule::Sum {
             return Ok(());
-        }
-        let is_in_other = |root: &Hash| *root == other.parent.root || other.ancestry.summed.contains(root);
-        if let Some(root) = self.roots().find(is_in_other) {
-            bail!(
-                "{name} and {other_name} both hold the reads of the result with root {root}, so a sum would count those twice"
-            );
         }
         let [quality, other_quality] = [self, other].map(|input| {
             Vec::from_iter(input.ancestry.min_qualities.iter().map(u64::to_string)).join(" and ")

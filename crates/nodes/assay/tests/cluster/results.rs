@@ -64,6 +64,20 @@ fn a_merge_names_its_parents_job_and_cannot_borrow_that_receipt() {
     assert!(read("result verify", &merged, &["--unsigned"]).is_err());
 }
 
+#[test]
+fn a_file_that_two_jobs_have_read_is_not_summed_twice() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let [first, second] = [1, 2].map(|seed| Reads::new("20K", seed));
+    let one_lane = cluster.wait(first.submit(&cluster, "--min-count 1 --keep-input")).unwrap();
+    let one_lane_folder = fetch(&cluster, one_lane.id);
+    for earlier in [first.file.display().to_string(), format!("dataset:{}", one_lane.dataset.unwrap())] {
+        let both_lanes = second.submit(&cluster, &format!("--wait --min-count 1 {earlier}"));
+        let mut merge = assay().command(["result", "merge", "--out"]);
+        merge.args([&cluster.dir().join("sum"), &one_lane_folder, &fetch(&cluster, both_lanes)]);
+        assert!(merge.succeed().unwrap_err().to_string().contains("would count those twice"), "{earlier}");
+    }
+}
+
 /// A power cut keeps what was synced, and may keep any renaming.
 #[test]
 fn every_file_of_a_result_is_synced_before_it_is_moved_into_place() {

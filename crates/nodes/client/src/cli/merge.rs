@@ -31,6 +31,9 @@ pub struct Merge {
     /// Keep only k-mers with at least this merged count. Above 1, nothing can be added to the result later
     #[arg(long, value_name = "M", default_value = "1")]
     min_count: NonZero<u64>,
+    /// Add results even if some of their counts are of the same file. Without this, such a sum is refused
+    #[arg(long)]
+    allow_repeats: bool,
     #[command(flatten)]
     machine: MachineArgs,
     #[command(flatten)]
@@ -69,7 +72,7 @@ impl Merge {
         checkers.iter().try_for_each(|checker| checker.check_all_of("spectrum.histo"))?;
         let pinned = self.pin.grid_key()?;
         let inputs = self.results.iter().map(|dir| MergeInput::read(dir, pinned, machine));
-        let ancestry = Ancestry::merged(rule, inputs.collect::<Result<_, _>>()?)?;
+        let ancestry = Ancestry::merged(rule, inputs.collect::<Result<_, _>>()?, self.allow_repeats)?;
         checkers.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
         let root = merge.write(machine, &staging.dir)?;
         Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
