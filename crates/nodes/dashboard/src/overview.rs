@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use assay_dataflow::JobId;
-use assay_ledger::{Job, Ledger, Phase, UnixTime};
+use assay_ledger::{Ending, Job, Ledger, Phase, UnixTime};
 use assay_scheduler::JobActivity;
 use itertools::Itertools;
 use serde::Serialize;
@@ -33,6 +33,8 @@ struct JobRow {
     owner: String,
     program: String,
     phase: Phase,
+    failure: Option<String>,
+    deleted: bool,
     submitted_at: UnixTime,
     work_done_percent: Option<u8>,
 }
@@ -85,6 +87,11 @@ impl JobRow {
             owner: job.owner_name().into(),
             program: job.pipeline.program.name.clone(),
             phase: job.phase,
+            failure: match &job.ending {
+                Some(Ending::Failed { reason, .. }) => Some(reason.clone()),
+                _ => None,
+            },
+            deleted: job.is_deleted,
             submitted_at: job.submitted,
             work_done_percent: work_done_percent(job, activity),
         }

@@ -13,6 +13,9 @@ export const CAUSE_UNKNOWN = "The grid cannot tell cheating from faulty hardware
 
 const counted = (number, one, many) => figure(count(number), number === 1 ? one : many);
 
+/** Only the leader knows who is online, and its report has each coordinator's build. Without one, every figure of the fleet is 0. */
+export const lacksLeader = ({ coordinators }) => coordinators.length > 0 && coordinators.every((node) => !node.build);
+
 export const fleet = (fleet) => [
   counted(fleet.workers, "worker online", "workers online"),
   counted(fleet.cores, "core", "cores"),
@@ -22,7 +25,10 @@ export const fleet = (fleet) => [
 
 export const programName = (job) => ({ tidewater: "k-mer count", wasm: "own pipeline" })[job.program] ?? job.program;
 
-export const phase = (job) => (job.deleted ? html("span.state", "deleted") : html(`span.state.${job.phase}`, job.phase));
+export function phase(job) {
+  const word = job.deleted ? "deleted" : job.failure === "cancelled" ? "cancelled" : job.phase;
+  return html(`span.state.${word}`, word);
+}
 
 export function jobs({ jobs, jobs_total }, selected) {
   const row = (job) =>
@@ -45,7 +51,7 @@ export function store(room, datasets) {
       html(".note", `${plural(dataset.input.files, "file")} · ${dataset.owner}`));
   return [
     title("Store", plural(datasets.length, "dataset")),
-    room.free_bytes != null && bar(["proven", room.kept_bytes / all], ["committed", room.granted_bytes / all]),
+    room.free_bytes != null && bar(["committed", (room.kept_bytes + room.granted_bytes) / all], ["proven", room.kept_bytes / all]),
     html("p.note", `${bytes(room.kept_bytes)} kept · ${bytes(room.granted_bytes)} granted · ${free}`),
     datasets.toSorted((one, other) => other.bytes - one.bytes).slice(0, DATASETS_SHOWN_MAX).map(row),
   ];
@@ -77,9 +83,10 @@ export function convictions({ convictions, convictions_total }) {
 }
 
 export function nodes({ coordinators, notaries }) {
+  const state = (node) => (lacksLeader({ coordinators }) ? "unknown" : node.state.replace("unknown", "unreachable"));
   const row = (node) =>
     html(".line.node", { title: node.detail ?? node.url },
       html("span.name", node.name),
-      html(`span.state.${node.state}`, node.state.replace("-", " ")));
+      html(`span.state.${state(node)}`, state(node).replace("-", " ")));
   return [title("Trusted machines"), [...coordinators, ...notaries].map(row)];
 }

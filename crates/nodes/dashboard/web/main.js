@@ -1,8 +1,8 @@
 // The page's main loop: poll, draw, pause. The URL's fragment says which job and which conviction to show.
 
-import { Unauthorized, get, token } from "./api.js";
+import { NotFound, Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
-import { convictions, fleet, jobs, leaders, nodes, store } from "./grid.js";
+import { convictions, fleet, jobs, lacksLeader, leaders, nodes, store } from "./grid.js";
 import { heading, stages, welcome } from "./job.js";
 import { profile } from "./profile.js";
 import { loadResult, receipt, spectrum } from "./result.js";
@@ -17,26 +17,44 @@ const chosen = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
 
 /** Ends the current pause, even if that has not begun yet. */
 let wake = () => {};
+/** One slow round, as in an election, is no reason to ask less often. */
+let previousDrawingMs = 0;
 
-async function draw() {
-  // This needs no majority, so the fleet and the nodes stay live when nothing else can be read.
+/** This needs no majority, so it stays live when nothing else can be read. */
+async function drawCluster() {
   const cluster = await get("/v1/cluster");
   signIn(false);
-  show("fleet", fleet(cluster.fleet));
+  show("fleet", !lacksLeader(cluster) && fleet(cluster.fleet));
   show("nodes", nodes(cluster));
+  if (lacksLeader(cluster)) throw new Error("this coordinator has no leader");
+  return cluster;
+}
 
+async function draw() {
+  const cluster = await drawCluster();
   const overview = await get("/v1/overview");
-  const id = chosen("job")?.match(/^[0-9a-f]{16}$/)?.[0] ?? overview.jobs[0]?.id;
-  show("jobs", jobs(overview, id));
+  const job = await findJob(chosen("job") || overview.jobs[0]?.id);
+  show("jobs", jobs(overview, job?.id));
   show("store", store(cluster.room, await get("/v1/datasets")));
   show("leaders", leaders(overview));
   show("convictions", convictions(overview));
-  if (id) await drawJob(id);
-  else show("heading", welcome());
+  if (job) await drawJob(job);
 }
 
-async function drawJob(id) {
-  const job = await get(`/v1/jobs/${id}/view`);
+/** Takes what the commands take for a job. If there is none, the page says so in its place. */
+async function findJob(text) {
+  let instead = welcome();
+  try {
+    if (text) return await get(`/v1/jobs/${encodeURIComponent(text)}/view`);
+  } catch (error) {
+    if (!(error instanceof NotFound)) throw error;
+    instead = [html("h1", "No such job"), html("p.failure", error.message)];
+  }
+  document.querySelectorAll("main section").forEach(({ id }) => show(id, id === "heading" && instead));
+}
+
+async function drawJob(job) {
+  const { id } = job;
   const explanation = job.ended_at ? null : await get(`/v1/jobs/${id}/explanation`);
   show("heading", heading(job));
   show("stages", stages(job, explanation));
@@ -75,7 +93,11 @@ for (;;) {
     if (!token.get()) throw new Unauthorized();
     const start = performance.now();
     await draw();
-    const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, PAUSE_FACTOR * (performance.now() - start)));
+    const drawingMs = performance.now() - start;
+    // A reply may have waited for an election, and what came before it is then of the old leader.
+    if (drawingMs > POLL_MS) await drawCluster();
+    const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, PAUSE_FACTOR * Math.min(drawingMs, previousDrawingMs)));
+    previousDrawingMs = drawingMs;
     show("connection", html("span.state.ready", "live"));
     await sleep(document.hidden ? null : pause);
   } catch (error) {

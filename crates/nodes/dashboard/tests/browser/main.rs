@@ -150,6 +150,28 @@ async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_t
     assert!(widths.len() == 3 && widths.iter().all(|&width| (300..500).contains(&width)), "{widths:?}");
 }
 
+/// The overview is held back for longer than a poll, as during an election, and the fleet changes meanwhile.
+#[tokio::test]
+async fn figures_from_before_a_slow_reply_are_not_called_live() {
+    let (overview, job, profile) = views();
+    let url = format!("{}/dashboard", serve(overview, job, profile).await);
+    let script = "const ask = fetch, text = (id) => document.getElementById(id).textContent;
+        let workers = 0;
+        window.fetch = async (url, options) => {
+            if (url === '/v1/overview') workers = await new Promise((wake) => setTimeout(wake, 1500, 6));
+            const reply = await ask(url, options);
+            if (url !== '/v1/cluster') return reply;
+            const cluster = await reply.json();
+            return Response.json({ ...cluster, fleet: { ...cluster.fleet, workers } });
+        };
+        location.hash = 'token=secret';
+        return new Promise((found) => new MutationObserver(() => text('connection') === 'live' && found(text('fleet')))
+            .observe(document.getElementById('connection'), { childList: true }));";
+    let drive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/drive");
+    let output = Command::new(drive).args([&url, script]).output().await.unwrap();
+    assert!(output.stdout.starts_with(b"\"6workers online"), "{output:?}");
+}
+
 #[tokio::test]
 async fn a_wrong_token_gets_the_prompt_and_the_reason() {
     let url = serve(Default::default(), Default::default(), Default::default()).await;
