@@ -7,14 +7,17 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Union
 
 StrPath = Union[str, "os.PathLike[str]"]
 
 PROGRAM = Path(__file__).parent / "bin" / ("assay.exe" if os.name == "nt" else "assay")
+# A whole command line has at most 32,767 letters on Windows.
+_NAMES_LETTERS_MAX = 20_000
 
 
 class Error(Exception):
@@ -36,6 +39,22 @@ def flags(**options):
             elif one is not None and one is not False:
                 words.append(f"{flag}={one}")
     return words
+
+
+@contextmanager
+def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
+    """The arguments that name one file or several. More than a command line holds go into a list, which lasts as long as this."""
+    names = [os.fspath(files)] if isinstance(files, (str, os.PathLike)) else [os.fspath(file) for file in files]
+    if sum(len(name) + 3 for name in names) <= _NAMES_LETTERS_MAX:
+        yield names
+        return
+    for name in names:
+        if not name or name != name.strip() or not name.isprintable():
+            raise Error(f"{name!r} cannot be a line of a list, which so many files need; rename it")
+    with tempfile.TemporaryDirectory() as folder:
+        listing = Path(folder, "files.txt")
+        listing.write_text("\n".join(names), encoding="utf-8")
+        yield [f"@{listing}"]
 
 
 def run(arguments, environment=None):

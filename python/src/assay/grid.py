@@ -43,9 +43,10 @@ class Grid:
         `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset may stand among the files.
         With a `key`, calling this again resumes the upload, and never makes a second job.
         """
-        if isinstance(files, (str, os.PathLike)):
-            files = [files]
-        acknowledged = self._run("job", "submit", *flags(**options), "--", *map(os.fspath, files))
+        if options.get("samples") is not None and options.get("pipeline") is None:
+            raise Error("a sheet's samples are counted in a job each; call submit_samples")
+        with _program.input_arguments(files) as names:
+            acknowledged = self._run("job", "submit", *flags(**options), "--", *names)
         return Job(self, acknowledged["id"])
 
     def submit_samples(self, sheet: StrPath, **options: object) -> dict[str, Job]:

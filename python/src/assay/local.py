@@ -20,8 +20,8 @@ if TYPE_CHECKING:
 
 def reference(files: StrPath | Iterable[StrPath], out: StrPath, **options: object) -> Result:
     """Computes a job's result with no grid, into the new folder `out`, as `assay reference` does."""
-    names = [files] if isinstance(files, (str, os.PathLike)) else files
-    _program.run(["reference", *flags(out=os.fspath(out), **options), "--", *names])
+    with _program.input_arguments(files) as names:
+        _program.run(["reference", *flags(out=os.fspath(out), **options), "--", *names])
     return Result(out)
 
 

@@ -29,11 +29,13 @@ class Coverage(TypedDict):
 class Searchable(ABC):
     """A k-mer result. From a grid, only what is needed is fetched, and every count is proven against the receipt."""
 
-    def query(self, kmers: str | Iterable[str | bytes]) -> NDArray[numpy.uint64]:
+    def query(self, kmers: str | bytes | Iterable[str | bytes]) -> NDArray[numpy.uint64]:
         """The count of each k-mer in a list, or along one sequence, from either strand.
 
         It is 0 for a k-mer that is not solid, or has an N.
         """
+        if isinstance(kmers, bytes):
+            kmers = kmers.decode()
         entries = [kmers] if isinstance(kmers, str) else [_as_text(kmer) for kmer in kmers]
         for place, entry in enumerate(entries):
             # The program splits its input at white space, so the later counts would belong to other k-mers.
