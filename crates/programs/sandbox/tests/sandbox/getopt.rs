@@ -1,4 +1,4 @@
-//! The SDK's `getopt` and its kin, against this machine's glibc.
+//! The SDK's `getopt`, `rand` and `qsort`, against this machine's glibc.
 
 use std::process::Command;
 
@@ -9,12 +9,19 @@ const SEEDS: u32 = 20;
 
 #[test]
 fn a_ported_program_reads_any_command_line_in_any_way_as_it_does_with_glibc() {
+    assert_prints_as_with_glibc(&["trace.c", "strict.c", "undeclared.c"], 1_000_000);
+}
+
+#[test]
+fn a_ported_program_draws_the_numbers_and_sorts_ties_as_it_does_with_glibc() {
+    assert_prints_as_with_glibc(&["ties.c"], 4000);
+}
+
+fn assert_prints_as_with_glibc(sources: &[&str], bytes_min: usize) {
     let dir = tempfile::tempdir().unwrap();
     for (compiler, program) in [("cc", "native"), (CC, "m.wasm")] {
         let mut compile = Command::new(compiler);
-        compile
-            .args(["-fsigned-char", "trace.c", "strict.c", "undeclared.c", "-o"])
-            .arg(dir.path().join(program));
+        compile.arg("-fsigned-char").args(sources).arg("-o").arg(dir.path().join(program));
         assert!(compile.current_dir(SOURCES).status().unwrap().success());
     }
     let stage =
@@ -25,7 +32,7 @@ fn a_ported_program_reads_any_command_line_in_any_way_as_it_does_with_glibc() {
 
     for seed in 0..SEEDS {
         let native = Command::new(dir.path().join("native")).arg(seed.to_string()).output().unwrap();
-        assert!(native.status.success() && native.stdout.len() > 1_000_000);
+        assert!(native.status.success() && native.stdout.len() > bytes_min);
         let mut outputs = vec![Vec::new()];
         ported.run(TaskId::new(0, seed), &[], &mut outputs, &workspace).unwrap();
         let theirs = String::from_utf8_lossy(&native.stdout);
