@@ -18,7 +18,7 @@ pub struct MachineArgs {
     /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// The folder for scratch files. Unitigs need about 4 bytes there for each solid k-mer [default: $TMPDIR]
+    /// The folder for scratch files. Unitigs need about 4 bytes there for each solid k-mer, and up to 200 at a k of 15 or less [default: $TMPDIR]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
 }

@@ -38,7 +38,7 @@ impl Printed {
             let [name, length, sum, mean, links @ .., bases] = &words[..] else { panic!("{record}") };
             let sum: u128 = sum.strip_prefix("KC:i:").unwrap().parse().unwrap();
             assert_eq!(format!("{name} {length}"), format!("{number} LN:i:{}", bases.len()));
-            assert_eq!(*mean, format!("km:f:{:.1}", sum as f64 / (bases.len() + 1 - k) as f64));
+            assert_eq!(*mean, format!("km:f:{:.1}", sum as f32 / (bases.len() + 1 - k) as f32));
             graph.unitigs.push((bases.to_string(), sum));
             for link in links {
                 let ["L", from, into, strand] = Vec::from_iter(link.split(':'))[..] else { panic!("{link}") };
@@ -190,6 +190,18 @@ fn the_fasta_has_bcalms_unitigs_abundances_and_links_at_small_and_large_k() {
         assert!(our_unitigs == their_unitigs);
         assert!(theirs.links == theirs.overlaps(k as usize) && theirs.links.len() == ours.links.len());
     }
+}
+
+#[test]
+fn a_mean_abundance_that_is_a_tie_is_rounded_as_bcalm_rounds_it() {
+    let (folder, bases) = (tempfile::tempdir().unwrap(), random_bases(40, 1));
+    let text = fasta(&[vec![bases.clone(); 27], vec![bases[..29].into()]].concat());
+    fs::write(folder.path().join("reads.fa"), &text).unwrap();
+    run(&folder, "bcalm -in reads.fa -kmer-size 21 -abundance-min 1 -nb-cores 1 -max-memory 500 -out theirs");
+    let theirs = fs::read_to_string(folder.path().join("theirs.unitigs.fa")).unwrap();
+    let result = TestJob::run(&text, Params::new(21, 1).unwrap(), [1, 1, 1]).fetch();
+    assert!(theirs.starts_with(">0 LN:i:40 KC:i:549 "), "{theirs}");
+    assert_eq!(exported(Export::Unitigs, result.path())[0], theirs.lines().next().unwrap().trim());
 }
 
 #[test]

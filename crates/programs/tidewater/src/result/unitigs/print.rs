@@ -63,6 +63,11 @@ fn strand(end: u64) -> &'static str {
     if end % 2 == 1 { "+" } else { "-" }
 }
 
+/// BCALM divides in single precision, which decides how a tie such as 27.45 is rounded. A large sum would lose digits that way.
+fn mean_count(sum: u128, kmers: u64) -> f64 {
+    if sum < 1 << 20 { f64::from(sum as f32 / kmers as f32) } else { sum as f64 / kmers as f64 }
+}
+
 impl Assembly<'_> {
     pub fn print_gfa(&self, unitigs: &Bins, to: &mut dyn Write) -> Result<(), Error> {
         let linked_ends = self.bins(4 * unitigs.records(), HASHES);
@@ -217,7 +222,7 @@ impl Assembly<'_> {
         let Chain { counts, middles, .. } = unitig.chain;
         text.push(">").number(unitig.number).push(" LN:i:").number(self.length(unitig));
         text.push(" KC:i:").number(counts);
-        text.push(" km:f:").tenths(counts as f64 / middles.length() as f64);
+        text.push(" km:f:").tenths(mean_count(counts, middles.length()));
         for &[from, into] in links {
             text.push(" L:").push(strand(from)).push(":").number(into / 2).push(":").push(strand(into ^ 1));
         }
