@@ -4,5 +4,15 @@
 - **How it showed:** `head -n 400 reads.fq |` and a writer that is killed after 400 lines give one result.
 - **Cause:** Both send the same bytes and the same end of file. Only the shell, as the writer's parent, learns how it ended, and the writer may be on another machine.
 - **Fix:** None is possible in a reader, short of refusing every plain pipe. [The guide](../../docs/input.md#damaged-input) says which cuts cannot be seen, and what to do.
+- **An attempt:** Linux 6.15 tells a process's exit status to others than its parent. A prototype reader found its pipe's writers in `/proc`, and asked. Each line below went the same way in 20 runs of 20.
+  So it would miss any writer behind a filter, and refuse whole input, on recent Linux alone. We did not build it in.
+
+  | The writer | Its data | The reader's verdict |
+  |---|---|---|
+  | fails after 0.2 s | cut | failed |
+  | fails at once | cut | no writer seen |
+  | fails behind `cat`, as it might behind `gzip` | cut | **sound** |
+  | is `gzip -dc`, and warns of trailing bytes | whole | **failed** |
+
 - **Test:** None: the two cases cannot be told apart.
 - **Cost:** None.

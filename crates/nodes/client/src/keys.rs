@@ -37,7 +37,7 @@ impl Client {
         self.get(&format!("/v1/uploads?key={}", utf8_percent_encode(key, NON_ALPHANUMERIC))).await
     }
 
-    /// The job that the request's key has made, if it is sure to have the result that the request asks for.
+    /// The job that the request's key has made, if it has the same parameters and files.
     pub(crate) async fn job_of_same_request(&self, request: &JobRequest) -> anyhow::Result<Option<JobId>> {
         let earlier = match self.key_use(&request.key).await {
             Ok(Some(earlier)) => earlier,
@@ -66,6 +66,13 @@ impl Client {
         if counts_kmers(&draft) {
             ours.sort();
             theirs.sort();
+        }
+        if ours == theirs && request.input.datasets().next().is_some() {
+            eprintln!(
+                "warning: if release 0.5.0 made job {}, it did not cut the dataset as it would its files. To run it again, use \
+                 another key.",
+                earlier.id
+            );
         }
         Ok((ours == theirs).then_some(earlier.id))
     }

@@ -2,6 +2,7 @@
 
 mod datasets;
 mod keys;
+mod refusals;
 mod repeats;
 mod seeded;
 mod streaming;

@@ -1,8 +1,11 @@
 //! What an idempotency key finds.
 
-use std::{io::Write, process::Stdio};
+use std::{collections::BTreeSet, io::Write, process::Stdio, sync::Mutex};
 
+use assay_api::NewUpload;
 use assay_lab::Role;
+use assay_program::InputFile;
+use assay_tidewater::plan;
 
 use super::*;
 
@@ -105,4 +108,27 @@ fn a_sample_finds_the_job_of_the_key_that_release_0_5_0_gave_it() {
         scene.job(&format!("--key {} --name ann b.fq a.fq", Hash::of_value("assay sample", &request))).id;
     scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\n");
     assert_eq!(scene.run("assay job submit --samples sheet.csv"), format!("ann\t{job}"));
+}
+
+#[test]
+fn a_source_is_cut_as_by_the_release_that_opened_its_upload() {
+    let scene = Scene::new(1);
+    scene.write("a.fq", &seeded::fastq(1, 2000));
+    let mut draft = plan::draft_for_pipes(Default::default(), Default::default(), Default::default());
+    draft.program.version = assay_tidewater::ONE_K_VERSION;
+    let file = InputFile::at(&scene.path("a.fq")).unwrap();
+    let cutting = plan::cutting(&draft, plan::estimate_bases(file.bytes().unwrap(), b"@"), 0, 1);
+    let earlier = Mutex::new(BTreeSet::new());
+    let note = |_, part: Vec<u8>| {
+        earlier.lock().unwrap().insert(Hash::of(&part));
+        Ok(())
+    };
+    assay_tidewater::load(&draft).unwrap().cut(&[file], &cutting, &note).unwrap();
+
+    let (key, fingerprint, room) = ("old".into(), Hash::of(b""), Default::default());
+    let opening = NewUpload { key, fingerprint, draft, expected_bytes: 0, sources: 1, room };
+    let id = block_on(scene.cluster.client().open_upload(&opening)).unwrap().id;
+    scene.run(&format!("assay job add {id} --source 0 a.fq"));
+    let source = block_on(scene.cluster.client().upload_sources(id)).unwrap().sources.remove(0).unwrap();
+    assert_eq!(BTreeSet::from_iter(source.parts.iter().map(|part| part.hash)), earlier.into_inner().unwrap());
 }

@@ -1,0 +1,66 @@
+//! The client's refusals of names, flags and sources. None leaves a job.
+
+use super::*;
+
+#[test]
+fn a_submission_that_is_wrongly_put_is_refused_with_its_cause() {
+    let scene = Scene::new(1);
+    scene.job("--name parent --pipeline copy c.fq");
+    scene.write("sweep", "stage = [{ name = 'copy', tasks = 1, module = 'k.wasm', files = ['out'] }]");
+    scene.write("empty", "\n");
+    scene.write("sheet.csv", "sample,file\nann,a.fq\n");
+    scene.write("kept.csv", "sample,file\nann,dataset:0\n");
+    for beside in ["", "job:parent"] {
+        for (words, cause) in [
+            ("@absent", "cannot read the list"),
+            ("@empty", "names no file"),
+            (".", "is a folder"),
+            ("- -", "can be read only once"),
+            ("a.fq s3://lab/b.fq", "cannot be mixed"),
+            ("ftp://127.0.0.1/a.fq", "does not speak FTP"),
+            ("SRR1", "For an SRA run"),
+            ("job:parent/ou", "has no file or folder"),
+            ("--samples sheet.csv b.fq", "cannot be used with other FILES"),
+            ("--pipeline each --samples sheet.csv b.fq", "cannot be used with other FILES"),
+            ("--pipeline sweep a.fq", "takes no files"),
+        ] {
+            scene.expect_refusal(&format!("{words} {beside}"), cause);
+        }
+    }
+    for (words, cause) in [
+        ("--pipeline show", "give it some files"),
+        ("--pipeline show --risk 1 a.fq", "must lie between"),
+        ("--name '' a.fq", "printable text"),
+        ("--samples kept.csv", "only as one of the FILES"),
+        ("--pipeline each --samples kept.csv", "only as one of the FILES"),
+    ] {
+        scene.expect_refusal(words, cause);
+    }
+    let dataset = scene.keep("a.fq");
+    scene.expect_refusal(&format!("{dataset} {dataset}"), "It can count only once");
+}
+
+#[test]
+fn a_source_or_a_close_that_does_not_fit_its_upload_is_refused_with_its_cause() {
+    let mut scene = Scene::new(1);
+    scene.cluster.names(assay_lab::Role::Worker).iter().for_each(|worker| scene.cluster.kill(worker));
+    let refuses = |words: String, cause: &str| {
+        let said = scene.bash(&format!("assay job {words}")).succeed().expect_err(&words).to_string();
+        assert!(said.contains(cause), "{said}");
+    };
+    refuses("submit <(head -c 20 a.fq)".into(), "are kept");
+    let broken = block_on(scene.cluster.client().quotas()).unwrap()[0].uploads[0];
+    refuses(format!("add {broken} --source 0 a.fq"), "takes no sources");
+
+    let id = scene.run("assay job open --sources 1");
+    refuses(format!("add {id} --source 1 a.fq"), "has the sources 0 to 0");
+    refuses(format!("add {id} --source 0 dataset:0"), "only as one of the FILES");
+    refuses(format!("add {id} --source 0 a.fq <(gzip < /dev/null)"), "a pipe brought no reads");
+    refuses(format!("close {id}"), "not every source has finished");
+    scene.run(&format!("assay job add {id} --source 0 a.fq"));
+    refuses(format!("add {id} --source 0 b.fq"), "from other files");
+    scene.run(&format!("assay job close {id} && assay job cancel {id}"));
+    refuses(format!("close {id}"), "was cancelled");
+    scene.run(&format!("assay job delete {id}"));
+    refuses(format!("close {id}"), "was deleted");
+}

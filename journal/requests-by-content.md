@@ -1,0 +1,20 @@
+# A request is known by its parameters and contents
+
+- **Problem.** A repeated command must find its job. The grid compared a fingerprint, and the client the parts, and both say how a request was carried out. So a repeat was refused, or made a second job, after
+  [an upgrade](bugs/upgrade-refuses-chained-key.md), [the end of another job](bugs/dataset-job-key-refused.md) or [the sorting of a sheet](bugs/resorted-sheet-counts-again.md). We had [mended one such case](bugs/key-lost-in-upgrade.md) before.
+- **Decision.** The fingerprint stays. Where it is refused, the client asks what the key has made, and compares that job's parameters and list of files with its own. A result's file is known by its name, and any other by its SHA-256.
+  Order and stages count only for a pipeline. What cannot be told is refused, so a changed file never gets the old job.
+- **Status.** Current: [`client/keys`](../crates/nodes/client/src/keys.rs).
+
+| Option, weighed and not built | Why not |
+|---|---|
+| Try each earlier release's fingerprint in turn. | One more form for every change, and some cannot be worked out again, such as the size that a dataset had while its job ran. |
+| Make the fingerprint of the files' checksums. | Every upload would read its input twice, a pipe cannot be, and all keys in use would lapse. |
+| Find a sample's job by its name. | Names are not unique, and open uploads have none. |
+
+Pipes, URLs, `--no-checksums`, open uploads and failed jobs of several files have only the fingerprint. The same command finds them, and one with another order does not.
+
+A sample's key is made from its sheet, so it had to lose the order and the folders itself. Our first thought was paths relative to the sheet, which would have lost the job when only the sheet moved.
+Bare names and sizes can be the same for other reads, which then get the key with whole paths.
+
+A key of 0.5.0 also finds a pipeline's job that [cut its dataset otherwise](bugs/dataset-and-files-other-root.md). The client warns of that. One that read its dataset out of order is refused, as other input.
