@@ -12,7 +12,7 @@
 | A new job tallies the parts again, under its own key. | Keeping tallies would keep a key alive across jobs. It costs the notaries what the upload's tallying did. |
 | Only its owner, or an operator, can read a dataset. | Anybody else could pin it against its owner's quota. |
 | A job that reads datasets does not begin during its upload. | Most of its input is there already. |
-| A pipeline reads a dataset only if it cuts its input in the same way. | A kernel can see where a part ends. |
+| A pipeline reads a dataset only if it cuts its input in the same way. | A kernel can see where a part ends. So beside other input its records are [cut again](one-list-of-input.md). |
 
 ## The upgrade
 

@@ -83,7 +83,7 @@ async fn send_range<F: Future<Output = Result<Object, Error>>>(
         .try_filter_map(|chunk| future::ok(chunk.filter(|chunk| !chunk.is_empty())));
     // The reply begins once its first byte has been reached, so that it does not seem to stall.
     let first = chunks.try_next().await?;
-    Ok(respond(&api, slot, stream::iter(first.map(Ok)).chain(chunks)))
+    Ok(respond(api, slot, stream::iter(first.map(Ok)).chain(chunks)))
 }
 
 pub async fn many(
