@@ -317,6 +317,10 @@ impl AttemptTable {
         outbox: mpsc::UnboundedSender<ToCoordinator>,
     ) {
         let mut state = self.state.lock().unwrap();
+        // A coordinator refuses a longer list, and only a coordinator ends attempts. It gives out again those that are not listed.
+        while state.entries.len() > Inventory::RUNNING_MAX {
+            state.entries.pop_last();
+        }
         let running = state.entries.values().map(|entry| entry.capability.clone()).collect();
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
@@ -390,4 +394,38 @@ impl TableState {
 
 fn paused(attempt: AttemptId) -> Report {
     Report::GaveUp { attempt, error: StepError::Paused.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_runner_with_more_attempts_than_an_inventory_may_list_gives_up_the_latest() {
+        let (key, dir) = (SecretKey::from_bytes([1; 32]), tempfile::tempdir().unwrap());
+        let table = AttemptTable::new(1, Instant::now());
+        let capability = key.sign(FetchCapability {
+            job: JobId(1),
+            plan: Default::default(),
+            task: TaskId::new(0, 0),
+            attempt: AttemptId(0),
+            kind: AttemptKind::Produce,
+            bearer: key.id(),
+            grant: Grant::Output,
+            is_background: false,
+            expires: 0,
+        });
+        for id in (0..Inventory::RUNNING_MAX as u64 + 48).map(AttemptId) {
+            let entry = AttemptEntry::new(capability.clone(), AttemptPhase::Reported(paused(id)));
+            table.state.lock().unwrap().entries.insert(id, entry);
+        }
+        let store = OutputStore::open(dir.path(), &crate::Limits::worker()).unwrap();
+        let (outbox, mut sent) = mpsc::unbounded_channel();
+        table.take_inventory(|| Peer::open(key.id(), Vec::new()), Capacity::default(), &store, outbox);
+        let Ok(ToCoordinator::Inventory(inventory)) = sent.try_recv() else { panic!("it comes first") };
+        assert_eq!(inventory.running.len(), Inventory::RUNNING_MAX);
+        assert!(table.capability(AttemptId(Inventory::RUNNING_MAX as u64)).is_none());
+    }
 }

@@ -285,7 +285,11 @@ impl Daemon {
             config.relay_only = true;
         }
         self.publish(WorkerState::Starting, None);
-        self.save_data_count()?;
+        // Job data can be made again. Only a coordinator would have it deleted, and none is asked until the count is saved.
+        self.save_data_count().or_else(|error| match self.folder.delete_job_data() {
+            Ok(()) => self.save_data_count(),
+            Err(_) => Err(error),
+        })?;
         let invitation = config.invitation.clone();
         let worker = Worker::start(config, self.catalog.clone()).await?;
         tracing::info!("worker {} will use {}", worker.id(), self.settings.describe());

@@ -249,7 +249,13 @@ pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
 
 pub(crate) fn has_our_proof_methods(pipeline: &Pipeline) -> bool {
     is_like_ours(pipeline, |ours, theirs| ours.proof_method == theirs.proof_method)
-        && Witnesses::of(pipeline) != Witnesses::None
+        && match Witnesses::of(pipeline) {
+            Witnesses::None => false,
+            Witnesses::OfReducers => true,
+            Witnesses::OfGraphTasks => {
+                is_sealed_jointly(pipeline.stage(SHUFFLE).tasks, pipeline.stage(GRAPH).tasks)
+            }
+        }
 }
 
 fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool) -> bool {

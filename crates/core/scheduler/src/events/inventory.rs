@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 
 use crate::{
     params::{FORGETTINGS_MAX, TAKEOVER_TASKS_PER_STEP, TAKEOVER_UNREAD_PAGES_MAX},
-    policy::{claims, passes, redo::outputs, retry},
+    policy::{claims, estimate, passes, redo::outputs, retry},
     state::{AttemptState, State},
     step::{attempts, early, prefetch},
 };
@@ -108,7 +108,7 @@ fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: V
         let claimant = holder.account.filter(|_| !state.task(id, task).holders.contains(&(runner, root)));
         if claimant.is_none() || claims::is_holding_plausible(state, job, task, holder, root) {
             claimant.into_iter().for_each(|_| note_claim(state, job, task, runner));
-            let bytes = job.task(task).output.as_ref().map_or(0, |output| output.bytes);
+            let bytes = estimate::held_bytes(state, job, task).unwrap_or(0);
             believed.push((id, task, root, kept.share_of(bytes, job.pipeline.pieces(task))));
         }
     }

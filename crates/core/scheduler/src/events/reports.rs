@@ -12,8 +12,7 @@ use assay_protocol::{
 use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
-    params::CREDIBLE_SIZE_FACTOR,
-    policy::{claims, reach, shuffle},
+    policy::{claims, estimate, reach, shuffle},
     state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
@@ -111,14 +110,15 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
 }
 
 /// The notary is told each time that it names a worker whose account is over its cap, so a lost message is made up for.
+/// The ledger says whose worker it is, since this leader may not have heard from it yet.
 fn take_passed(state: &mut State, ledger: &Ledger, notary: NodeId, passed: Passed) {
     let Passed { job, worker, sent_bytes, other_bytes } = passed;
-    state.forwarded_bytes += sent_bytes;
-    let account = state.fleet.get(worker).and_then(|it| it.account);
-    if let (Some(account), Some(running)) = (account, state.running_job(ledger, job)) {
+    state.forwarded_bytes = state.forwarded_bytes.saturating_add(sent_bytes);
+    if let (Ok(account), Some(_)) = (ledger.members().admit(worker), ledger.running_job(job)) {
+        let Some(active) = state.running_job(ledger, job) else { return };
         let spent = state.job_mut(job).passed_bytes.entry(account).or_default();
-        *spent += sent_bytes + other_bytes;
-        if *spent <= reach::cap_bytes(state, running, account) {
+        *spent = spent.saturating_add(sent_bytes).saturating_add(other_bytes);
+        if *spent <= reach::cap_bytes(state, active, account) {
             return;
         }
     }
@@ -185,12 +185,7 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
 fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
     let AttemptState { job, task, runner, .. } = state.attempts[&id];
     let kept_bytes = ledger.running_job(job).and_then(|job| {
-        // That is its first signer's word, and must not make the disk of a worker who restores it seem full.
-        let logged = job.task(task).output.as_ref().map(|output| output.bytes);
-        let usual =
-            state.stage(job.id, task.stage).output_bytes.get().filter(|_| job.feeds_a_shuffle(task.stage));
-        let credible = usual.map_or(u64::MAX, |usual| usual.saturating_mul(CREDIBLE_SIZE_FACTOR));
-        let bytes = bytes.or(logged.map(|logged| logged.min(credible)))?;
+        let bytes = bytes.or_else(|| estimate::held_bytes(state, job, task))?;
         Some(state.stage(job.id, task.stage).pass.reducers.share_of(bytes, job.pipeline.pieces(task)))
     });
     note_held(state, job, task, runner, root, kept_bytes.unwrap_or(0));

@@ -83,6 +83,14 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR * size_factor(state, job, id)))
 }
 
+/// What a copy of a task's logged output is taken to weigh. Its size is its first signer's word, and must not make the disk of a
+/// worker who restores it seem full.
+pub(crate) fn held_bytes(state: &State, job: &Job, id: TaskId) -> Option<u64> {
+    let usual = state.stage(job.id, id.stage).output_bytes.get().filter(|_| job.feeds_a_shuffle(id.stage));
+    let credible = usual.map_or(u64::MAX, |usual| usual.saturating_mul(CREDIBLE_SIZE_FACTOR));
+    Some(job.task(id).output.as_ref()?.bytes.min(credible))
+}
+
 /// The share of each of a stage's outputs that is for reducers which have yet to start.
 pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
     job.pipeline.shuffled_to(stage).map_or(0.0, |reducers| {

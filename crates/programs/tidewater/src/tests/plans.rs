@@ -334,6 +334,19 @@ fn a_pipeline_of_another_shape_or_version_does_not_load() {
     assert!(matches!(KmerJob::new(&even_k), Err(Fault::Rejected(_))));
 }
 
+/// A submitter can send any pipeline by HTTP, and one lie can have a notary run all the members of a seal.
+#[test]
+fn a_joint_seal_of_more_members_than_we_would_plan_is_refused() {
+    let with = |graph_tasks| {
+        let widths = Overrides { reducers: Some(1), graph_tasks: Some(graph_tasks), ..Overrides::default() };
+        let mut pipeline = plan::draft(Params::default(), 0, FleetSize::default(), widths).pipeline;
+        plan::set_witnesses(&mut pipeline, Witnesses::OfGraphTasks);
+        crate::validate(&pipeline)
+    };
+    with(1024).unwrap();
+    assert!(with(1025).is_err());
+}
+
 /// A runner sets aside what a stage declares, and lets its kernel take up to all of its memory. Only the sandbox holds a
 /// kernel to what was declared.
 #[test]
