@@ -5,18 +5,12 @@
 
 #![cfg(all(target_os = "linux", feature = "lab"))]
 
+#[path = "support/script.rs"]
+mod script;
 #[path = "support/skip.rs"]
 mod skip;
 
-use std::{
-    io::{self, Write},
-    process::Command,
-};
-
-const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known-bugs");
-const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -q overlay /proc/filesystems && losetup --find";
-/// Only a script that hangs gets this far, even on two cores.
-const SECONDS_MAX: &str = "1500";
+use std::io::{self, Write};
 
 /// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
 #[allow(dead_code, reason = "at times no open bug has a script")]
@@ -26,18 +20,7 @@ fn expect_failure(script: &str, symptom: &str) {
 
 /// With no `symptom`, the bug is mended, and must not show. The script's name may be followed by its flags.
 fn play(script: &str, symptom: Option<&str>) {
-    let probe = Command::new("unshare").args(["-nmpf", "--mount-proc", "sh", "-c", PROBE]).output();
-    if !probe.is_ok_and(|probe| probe.status.success()) {
-        return skip::skip("root, network namespaces, overlayfs, loop devices, iproute2 and nftables");
-    }
-    let mut words = script.split(' ');
-    let played = Command::new("timeout")
-        .args(["--signal=KILL", SECONDS_MAX, &format!("{SCRIPTS}/{}", words.next().unwrap())])
-        .args(words)
-        .env("ASSAY", env!("CARGO_BIN_EXE_assay"))
-        .env("PYTHONDONTWRITEBYTECODE", "1")
-        .output()
-        .unwrap();
+    let Some(played) = script::run(script) else { return };
     let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
     let verdict = said.lines().last().and_then(|line| line.split_once(": "));
     let line = match (played.status.code(), verdict) {
@@ -190,4 +173,9 @@ fn one_coordinators_alert_keeps_no_newcomer_from_the_others() {
 #[test]
 fn a_restarted_coordinator_keeps_no_places_for_workers_that_have_moved_to_others() {
     expect_failure("places-kept-for-nobody", "newcomers waited");
+}
+
+#[test]
+fn a_worker_with_a_data_cap_frees_the_disk_that_its_job_has_filled() {
+    play("full-disk-strands-capped-worker", None);
 }

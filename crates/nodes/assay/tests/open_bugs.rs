@@ -1,0 +1,136 @@
+//! Bugs that are still open, each shown on real processes by a script in `tests/known-bugs`, and expected to fail.
+//!
+//! A test passes if its bug shows. It also passes if it does not, or if the grid never reaches the state in which it would, since
+//! both depend on timing. It fails if another bug shows, or if its script no longer fits the program.
+
+#![cfg(all(target_os = "linux", feature = "lab"))]
+
+#[path = "support/script.rs"]
+mod script;
+#[path = "support/skip.rs"]
+mod skip;
+
+use std::{
+    env,
+    io::{self, Write},
+};
+
+/// What Python and the program's parser say of a script that is wrong, whatever the timing.
+const SIGNS_OF_ROT: [&str; 6] = [
+    "SyntaxError",
+    "ImportError",
+    "ModuleNotFoundError",
+    "NameError",
+    "unexpected argument",
+    "unrecognized subcommand",
+];
+
+/// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
+fn expect_failure(name: &str, symptom: &str) {
+    let Some(played) = script::run(name) else { return };
+    let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
+    let verdict = |mark| said.rsplit_once(mark).map(|(_, verdict)| verdict.trim());
+    let has_rotted = SIGNS_OF_ROT.iter().any(|sign| said.contains(sign) || errors.contains(sign));
+    let (outcome, verdict) = match played.status.code() {
+        Some(0) => ("NOT SHOWN", verdict("HELD: ")),
+        Some(1) => ("EXPECTED FAILURE", verdict("BUG: ").filter(|it| it.contains(symptom))),
+        _ => ("NOT REACHED", verdict("SET-UP FAILED: ").filter(|_| !has_rotted)),
+    };
+    let Some(verdict) = verdict else {
+        panic!("{name} did not end as expected ({}):\n{said}\n{errors}", played.status)
+    };
+    say(&format!("{outcome} {name}: {verdict}"));
+}
+
+/// The same for a script that upgrades a grid of 0.4.0.
+fn expect_failure_after_upgrade(name: &str, symptom: &str) {
+    match env::var_os("ASSAY_OLD") {
+        Some(_) => expect_failure(name, symptom),
+        None => say(&format!("NOT RUN {name}: set ASSAY_OLD to the program of 0.4.0")),
+    }
+}
+
+/// Not `eprintln!`, whose output the test harness hides when a test passes.
+fn say(line: &str) {
+    io::stderr().write_all(format!("{line}\n").as_bytes()).unwrap();
+}
+
+#[test]
+fn two_firewalled_pcs_stop_shuffle() {
+    expect_failure("two-firewalled-pcs-stop-shuffle", "no task has finished");
+}
+
+#[test]
+fn cut_off_pc_stops_job_in_passes() {
+    expect_failure("cut-off-pc-stops-job-in-passes", "and no more in");
+}
+
+#[test]
+fn twins_wait_for_deleted_input() {
+    expect_failure("twins-wait-for-deleted-input", "stood still");
+}
+
+#[test]
+fn large_task_tours_the_fleet() {
+    expect_failure("large-task-tours-the-fleet", "no progress");
+}
+
+#[test]
+fn relay_cap_stops_honest_workers() {
+    expect_failure("relay-cap-stops-honest-workers", "not ended");
+}
+
+#[test]
+fn honest_pipeline_spends_its_caps() {
+    expect_failure("honest-pipeline-spends-its-caps", "is not finalized");
+}
+
+#[test]
+fn stand_in_copies_deadlock_job() {
+    expect_failure("stand-in-copies-deadlock-job", "within its claim");
+}
+
+#[test]
+fn growth_keeps_dataset_copies() {
+    expect_failure("growth-keeps-dataset-copies", "within its claim");
+}
+
+#[test]
+fn two_sites_grant_too_much() {
+    expect_failure("two-sites-grant-too-much", "within its claim");
+}
+
+#[test]
+fn few_parts_grant_too_much() {
+    expect_failure("few-parts-grant-too-much", "within its claim");
+}
+
+#[test]
+fn interrupted_restore_stalls_job() {
+    expect_failure("interrupted-restore-stalls-job", "waits for room");
+}
+
+#[test]
+fn open_backup_grants_held_room() {
+    expect_failure("open-backup-grants-held-room", "stands still");
+}
+
+#[test]
+fn dead_disk_limits_bucket() {
+    expect_failure("dead-disk-limits-bucket", "is limited by");
+}
+
+#[test]
+fn fetched_pieces_outlive_job() {
+    expect_failure("fetched-pieces-outlive-job", "still has");
+}
+
+#[test]
+fn upgraded_upload_deadlocks_job() {
+    expect_failure_after_upgrade("upgraded-upload-deadlocks-job", "waits for a disk");
+}
+
+#[test]
+fn upgraded_job_fails_for_filled_disk() {
+    expect_failure_after_upgrade("upgraded-job-fails-for-filled-disk", "filled the disk");
+}
