@@ -66,6 +66,9 @@ pub struct ClusterStatus {
     pub notaries: Vec<NodeHealth>,
     /// Who is online.
     pub fleet: Fleet,
+    /// Whether this coordinator is cut off or has yet to catch up, so that all it says may be out of date.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
     /// The grid's active format, as far as this coordinator has heard.
     #[serde(default)]
     pub format: u32,

@@ -317,6 +317,18 @@ impl Client {
 
     /// The state of each coordinator and notary. It asks every one of them directly.
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        let mut cluster = self.cluster_as_one_sees_it().await?;
+        for _ in 1..self.coordinators.known.urls().len() {
+            let is_ready = |node: &NodeHealth| matches!(node.state, NodeState::Ready | NodeState::Leader);
+            if cluster.stale && cluster.coordinators.iter().any(is_ready) {
+                self.coordinators.prefer_another();
+                cluster = self.cluster_as_one_sees_it().await?;
+            }
+        }
+        Ok(cluster)
+    }
+
+    async fn cluster_as_one_sees_it(&self) -> Result<ClusterStatus, Error> {
         let mut cluster: ClusterStatus = self.get("/v1/cluster").await?;
         tokio::join!(
             join_all(cluster.coordinators.iter_mut().map(|node| self.check_coordinator(node))),

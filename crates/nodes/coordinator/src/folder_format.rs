@@ -17,7 +17,6 @@ use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
 use crate::{Config, params::LEDGER_POLL, shared::Shared};
 
-const DRAFT_NAME: &str = "FORMAT.draft";
 /// Holds the grid's first key: twice, so that damage does not look like another grid. Nothing in a ledger names its
 /// grid, so another's could pass for the newest copy of ours.
 const GRID_NAME: &str = "GRID";
@@ -60,7 +59,7 @@ fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read(dir: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
+pub(crate) fn read(dir: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
     match fs::read(dir.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         found => found.map(Some),
@@ -107,12 +106,13 @@ fn write(dir: &Path, format: u32) -> io::Result<()> {
     replace(dir, stamp::FILE_NAME, &stamp::encode(format))
 }
 
-fn replace(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+pub(crate) fn replace(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     fs::create_dir_all(dir)?;
-    let mut draft = File::create(dir.join(DRAFT_NAME))?;
+    let draft_path = dir.join(name).with_extension("draft");
+    let mut draft = File::create(&draft_path)?;
     draft.write_all(text.as_bytes())?;
     draft.sync_all()?;
-    fs::rename(dir.join(DRAFT_NAME), dir.join(name))?;
+    fs::rename(draft_path, dir.join(name))?;
     // Windows cannot open a folder, and journals names by itself.
     if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
 }

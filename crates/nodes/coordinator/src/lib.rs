@@ -15,6 +15,7 @@
 
 mod ask;
 mod backup;
+mod barred;
 pub mod cli;
 mod config;
 mod folder_format;
@@ -58,6 +59,7 @@ use tokio::{sync::watch, task::JoinSet};
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
     backup::{accept_restored, ledger_for_backup, needs_of_backup, was_restored_from},
+    barred::{BARRED_BEFORE_RESTORE, keep_barred},
     config::{Config, WebsiteConfig},
     rotation::root_token_hash,
 };
@@ -93,6 +95,7 @@ impl Coordinator {
         config.check()?;
         let stamped = folder_format::check(&config)?;
         backup::check_is_no_backup(&config.dir)?;
+        let barred = barred::Barred::open(&config.dir)?;
         let ports = Ports::bind(&config).await?;
         let members = config.raft_members().collect();
         let (replica, raft_routes) = Replica::start(
@@ -105,6 +108,7 @@ impl Coordinator {
         let shared = Arc::new(Shared {
             newest_roster: newest_roster::NewestRoster::new(config.roster.clone()),
             is_root_token_replaced: Default::default(),
+            barred,
             config,
             catalog,
             build,
@@ -137,6 +141,7 @@ impl Coordinator {
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(backup::take_part(shared.clone()));
+        parts.spawn(barred::keep_current(shared.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(http::record_timelines(shared.clone()));
         parts.spawn(rotation::record(shared.clone()));

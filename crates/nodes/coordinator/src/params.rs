@@ -23,6 +23,8 @@ pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// How soon a node notices that something is due: a tick of the clock, a migration, or its part in a backup.
 pub(crate) const LEDGER_POLL: Duration = Duration::from_millis(250);
+/// How soon a coordinator notes a revocation that another has taken, or a conviction, for a restore. It visits every account.
+pub(crate) const BARRED_SAVED_EVERY: Duration = Duration::from_secs(2);
 pub(crate) const BACKUP_RETRY_AFTER: Duration = Duration::from_secs(3);
 pub(crate) const ROTATION_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How long a silent coordinator's word on the root token is awaited. It takes three round trips.

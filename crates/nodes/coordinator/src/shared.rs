@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     pub newest_roster: NewestRoster,
     /// Whether another coordinator has said so, while this one's own ledger may not know.
     pub is_root_token_replaced: AtomicBool,
+    pub barred: crate::barred::Barred,
     pub catalog: Arc<dyn Catalog>,
     /// This binary's release, and the versions that it supports.
     pub build: Build,

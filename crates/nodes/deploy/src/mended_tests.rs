@@ -24,6 +24,7 @@ fn replace(grid: &mut Grid, name: &str) {
 
 fn finish_rotation(grid: &mut Grid) -> anyhow::Result<()> {
     let nobody = assay_api::ClusterStatus {
+        stale: false,
         room: Default::default(),
         grid_key: grid.grid_key.id(),
         coordinators: Vec::new(),

@@ -91,6 +91,9 @@ impl Restore {
             folder.finish_draft()?;
         }
         folders.iter().try_for_each(|folder| folder.bar())?;
+        if let Some(folder) = ledger.as_ref().filter(|_| self.whole_grid) {
+            assay_coordinator::keep_barred(folder.dir())?;
+        }
         for folder in &folders {
             for kept in folder.replace().context("the restore is unfinished: run it again")? {
                 eprintln!("The earlier files are in {}. Delete that once the grid is well.", kept.display());

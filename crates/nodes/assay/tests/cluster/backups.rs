@@ -291,3 +291,36 @@ fn a_notary_that_restarts_during_a_backup_is_not_saved_until_it_has_heard_every_
     cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
     save_host(&cluster, 0).unwrap();
 }
+
+#[test]
+fn whoever_was_shut_out_since_the_backup_stays_out_after_each_restore() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let [stolen, sound] = ["stolen", "sound"]
+        .map(|name| block_on(cluster.client().create_token(name, assay_api::Scope::Read)).unwrap());
+    run(&cluster, "invitation create liar").unwrap();
+    let invitations = |cluster: &Cluster| block_on(cluster.client().invitations()).unwrap();
+    let invitation = invitations(&cluster).into_iter().find(|it| it.account == "liar").unwrap().id;
+    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
+    for words in [
+        &format!("token revoke {}", stolen.id),
+        &format!("invitation revoke {invitation}"),
+        "account suspend liar",
+    ] {
+        run(&cluster, words).unwrap();
+    }
+
+    let nodes = ["coordinator-0", "notary-0"];
+    for _ in 0..2 {
+        nodes.iter().for_each(|node| cluster.kill(node));
+        on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
+        nodes.iter().for_each(|node| cluster.restart(node).unwrap());
+        cluster.await_trusted().unwrap();
+        let list = |token| cluster.command(["job", "list"]).env("ASSAY_TOKEN", token).succeed();
+        assert!(list(&stolen.token).unwrap_err().to_string().contains("revoked"));
+        list(&sound.token).unwrap();
+        assert!(invitations(&cluster).iter().any(|it| it.id == invitation && it.revoked));
+        assert!(
+            block_on(cluster.client().accounts()).unwrap().iter().any(|it| it.name == "liar" && it.suspended)
+        );
+    }
+}

@@ -183,3 +183,25 @@ fn a_new_disk_waits_for_a_dead_notary_however_often_it_restarts() {
         cluster.kill("notary-0");
     }
 }
+
+#[test]
+fn the_status_is_that_of_a_coordinator_which_is_ready_or_else_gives_no_figures() {
+    let mut cluster = cluster("--coordinators 3 --notaries 1 --workers 0");
+    let mark = cluster.node(COORDINATOR).unwrap().dir.join("FORKED");
+    cluster.kill(COORDINATOR);
+    fs::write(mark, "").unwrap();
+    cluster.restart(COORDINATOR).unwrap();
+    let status = |api: &[String]| {
+        let output = cluster.command(["cluster", "status"]).env("ASSAY_API", api.join(",")).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let api = &cluster.manifest().api;
+    let stale =
+        until("its status", TIMEOUT, || Ok(Some(status(&api[..1])).filter(|it| it.contains("stays out"))))
+            .unwrap();
+    assert!(stale.contains("are unknown") && !stale.contains("is active"), "{stale}");
+
+    // The others may have an election to finish.
+    let format = format!("Format {} is active", assay_protocol::FORMATS.newest);
+    until("the grid's status", TIMEOUT, || Ok(status(api).contains(&format).then_some(()))).unwrap();
+}

@@ -273,7 +273,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let mut store =
         store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
-    store += &describe_room(cluster.room);
+    store.extend((!cluster.stale).then(|| describe_room(cluster.room)));
     if !cluster.forgotten_jobs.is_empty() {
         let ids: Vec<_> = cluster.forgotten_jobs.iter().map(ToString::to_string).collect();
         store += &format!(
@@ -283,6 +283,11 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
     }
     if cluster.retention_paused {
         store += &format!("{}\n", RETENTION_PAUSED);
+    }
+    if cluster.stale {
+        let unknown =
+            "The format, the room and the workers are unknown: the coordinator that answered is not ready.";
+        return format!("{nodes}\n\n{unknown}\n{store}grid key {grid_key}");
     }
     let format = super::activate::describe(cluster);
     let reach = reach(fleet);

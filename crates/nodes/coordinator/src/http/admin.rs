@@ -162,5 +162,6 @@ pub struct RecoveryQuery {
 
 pub(super) async fn administer(shared: &Shared, operator: &Submitter, admin: Admin) -> JsonReply<()> {
     operator.order(shared, Action::Admin(admin)).await?;
+    crate::barred::save(shared).await;
     Ok(Json(()))
 }

@@ -103,6 +103,7 @@ impl FromRequestParts<Arc<Shared>> for Operator {
 
 /// The ledger, with every command that any coordinator has acknowledged so far.
 pub async fn read(shared: &Shared) -> Result<Ledger, Problem> {
+    shared.barred.check_is_logged()?;
     loop {
         let ledger = shared.replica.read(|ledger| Ledger::clone(ledger)).await;
         let ledger = ledger.map_err(|why| Cause::Unavailable.because(why))?;

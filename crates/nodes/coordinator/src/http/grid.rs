@@ -35,6 +35,7 @@ pub async fn health(State(shared): Api) -> Result<Response, Problem> {
     if !health.is_ready() {
         return Err(Cause::Unavailable.because(shared.config.naming_members(health)));
     }
+    shared.barred.check_is_logged()?;
     if !crate::rotation::is_recorded(&shared) {
         return Err(Cause::Unavailable.because("it is telling the other coordinators of a rotation"));
     }
@@ -52,6 +53,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
     if let retired @ MemberHealth::Retired = shared.replica.health() {
         return Err(Cause::Unavailable.because(retired));
     }
+    let stale = !shared.replica.health().is_ready();
     let (view, roster) = (shared.view(), &shared.config.roster);
     let (leader, voters) = (shared.replica.leader().borrow().map(|it| it.member_id), shared.replica.voters());
     let coordinator = |(member, member_id): (&Member, usize)| {
@@ -77,6 +79,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         coordinators,
         notaries,
         fleet: view.fleet,
+        stale,
         format,
         store: None,
         room: shared.replica.peek(|ledger| report::room(ledger)),

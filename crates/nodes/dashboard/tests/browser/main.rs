@@ -24,6 +24,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value, profile: Job
             Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3, ..Fleet::default() };
         let grid_key = assay_commitment::SecretKey::from_bytes([0; 32]).id();
         Ok(Json(ClusterStatus {
+            stale: false,
             room: Default::default(),
             grid_key,
             coordinators: vec![],

@@ -30,7 +30,10 @@ pub(crate) fn is_restores_own(name: &OsStr) -> bool {
 }
 
 fn stays(name: &OsStr) -> bool {
-    is_restores_own(name) || [NOT_RESTORED, LOCK, "lost+found"].iter().any(|it| name == *it)
+    is_restores_own(name)
+        || [NOT_RESTORED, LOCK, assay_coordinator::BARRED_BEFORE_RESTORE, "lost+found"]
+            .iter()
+            .any(|it| name == *it)
 }
 
 /// A node's folder, in which no node can start meanwhile. Dropping it deletes the drafts.

@@ -1,0 +1,164 @@
+//! Whoever was shut out stays out, although a restore takes the ledger back.
+//!
+//! Each coordinator keeps a list of the revoked tokens and invitations, and of the suspended accounts, beside its ledger. No backup
+//! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
+//! it answers any request.
+
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use anyhow::Context;
+use assay_api::{Cause, Problem};
+use assay_commitment::Hash;
+use assay_ledger::{Admin, Command, Ledger};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Mutex, task::spawn_blocking};
+
+use crate::{
+    folder_format::{read, replace},
+    params::{BARRED_SAVED_EVERY, LEDGER_POLL},
+    shared::Shared,
+};
+
+const FILE_NAME: &str = "BARRED";
+/// The file in a coordinator's folder that a restore must leave where it is.
+pub const BARRED_BEFORE_RESTORE: &str = "BARRED.before-restore";
+
+/// For the folder of a stopped coordinator, whose ledger is about to go back.
+pub fn keep_barred(dir: &Path) -> io::Result<()> {
+    match fs::rename(dir.join(FILE_NAME), dir.join(BARRED_BEFORE_RESTORE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        renamed => renamed,
+    }
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct List {
+    tokens: Vec<Hash>,
+    invitations: Vec<Hash>,
+    accounts: Vec<String>,
+}
+
+impl List {
+    fn of(ledger: &Ledger) -> Self {
+        let members = ledger.members();
+        Self {
+            tokens: members.tokens().iter().filter(|(_, it)| it.revoked).map(|(&id, _)| id).collect(),
+            invitations: members
+                .invitations()
+                .iter()
+                .filter(|(_, it)| it.revoked)
+                .map(|(&id, _)| id)
+                .collect(),
+            accounts: members
+                .accounts()
+                .filter(|(_, it)| it.suspended)
+                .map(|(_, it)| it.name.clone())
+                .collect(),
+        }
+    }
+
+    /// The commands that shut out all those of the list whom `ledger` lets in.
+    fn commands_for(&self, ledger: &Ledger) -> Vec<Command> {
+        let members = ledger.members();
+        let tokens = self.tokens.iter().filter(|&id| members.tokens().get(id).is_some_and(|it| !it.revoked));
+        let invitations =
+            self.invitations.iter().filter(|&id| members.invitations().get(id).is_some_and(|it| !it.revoked));
+        let accounts = self
+            .accounts
+            .iter()
+            .filter(|name| members.find(name).is_some_and(|id| !members.account(id).suspended));
+        let revocations =
+            tokens.copied().map(Admin::RevokeToken).chain(invitations.copied().map(Admin::RevokeInvitation));
+        revocations
+            .chain(accounts.cloned().map(|account| Admin::Suspend { account }))
+            .map(Command::Admin)
+            .collect()
+    }
+}
+
+/// One coordinator's two lists.
+pub(crate) struct Barred {
+    before_restore: Option<List>,
+    is_logged: AtomicBool,
+    /// What was last written.
+    saved: Arc<Mutex<Option<List>>>,
+}
+
+impl Barred {
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let before_restore =
+            read(dir, BARRED_BEFORE_RESTORE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        let before_restore = before_restore.with_context(|| {
+            format!(
+                "{} is damaged. Delete it, and see that what was revoked since the backup still is",
+                dir.join(BARRED_BEFORE_RESTORE).display()
+            )
+        })?;
+        Ok(Self { is_logged: before_restore.is_none().into(), before_restore, saved: Arc::default() })
+    }
+
+    /// Fails while the ledger may let in somebody who was shut out before a restore.
+    pub fn check_is_logged(&self) -> Result<(), Problem> {
+        let why = "this coordinator is repeating the revocations that a restore has undone";
+        self.is_logged.load(SeqCst).then_some(()).ok_or_else(|| Cause::Unavailable.because(why))
+    }
+}
+
+/// Logs the list from before a restore, and then keeps the list on the disk current. It never returns.
+pub(crate) async fn keep_current(shared: Arc<Shared>) {
+    if let Some(list) = &shared.barred.before_restore {
+        while let Err(why) = log_again(&shared, list).await {
+            tracing::debug!(%why, "cannot repeat the revocations yet");
+            tokio::time::sleep(LEDGER_POLL).await;
+        }
+    }
+    loop {
+        save(&shared).await;
+        tokio::time::sleep(BARRED_SAVED_EVERY).await;
+    }
+}
+
+async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
+    let commands = shared.replica.read(|ledger| list.commands_for(ledger)).await?;
+    if !commands.is_empty() {
+        tracing::warn!(
+            count = commands.len(),
+            "repeating the revocations and suspensions that a restore has undone"
+        );
+        shared.replica.propose_many(commands).await?;
+    }
+    shared.barred.is_logged.store(true, SeqCst);
+    try_to_save(shared).await?;
+    Ok(tokio::fs::remove_file(shared.config.dir.join(BARRED_BEFORE_RESTORE)).await?)
+}
+
+/// Writes the list if it has changed. After a failure the next call tries again, and a revocation holds all the same.
+pub(crate) async fn save(shared: &Shared) {
+    if let Err(why) = try_to_save(shared).await {
+        tracing::debug!(%why, "cannot save the list of revocations yet");
+    }
+}
+
+async fn try_to_save(shared: &Shared) -> anyhow::Result<()> {
+    let mut saved = shared.barred.saved.clone().lock_owned().await;
+    if *saved == Some(List::of(&shared.replica.peek(|ledger| Ledger::clone(ledger)))) {
+        return Ok(());
+    }
+    // A replica that is catching up knows less than its list does.
+    let ledger = shared.replica.read(|ledger| Ledger::clone(ledger)).await?;
+    let dir = shared.config.dir.clone();
+    let write = move || {
+        let list = List::of(&ledger);
+        replace(&dir, FILE_NAME, &serde_json::to_string(&list)?)?;
+        *saved = Some(list);
+        Ok(())
+    };
+    spawn_blocking(write).await?
+}
