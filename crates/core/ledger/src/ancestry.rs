@@ -17,6 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ending, Job, Ledger, Submission};
 
+/// How many parents all records together may name. They take about 150 MB.
+const PARENTS_MAX: usize = 2_000_000;
+/// How many a job may name even then, so that one submitter cannot end the others' chains.
+const PARENTS_ASSURED: usize = 256;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ancestry(OrdMap<JobId, Record>);
 
@@ -171,6 +176,13 @@ impl Ledger {
         named.find(|&id| self.job(id).is_some_and(|parent| self.overlooks(parent, child)))
     }
 
+    /// Whether there is room to record this job's parents. A record outlives its job's data, so no quota covers it.
+    pub fn has_room_for_parents(&self, submission: &Submission) -> bool {
+        let named = named_in(&submission.inputs, &submission.program_files).len();
+        let recorded = || self.ancestry.0.values().map(|record| record.parents.len()).sum::<usize>();
+        named <= PARENTS_ASSURED || self.job(submission.job).is_some() || recorded() + named <= PARENTS_MAX
+    }
+
     /// The jobs whose results these files are from, with their ancestors, as far as they are still recorded.
     pub fn recorded_sources(&self, files: &[InputSummary]) -> Vec<Ancestor<'_>> {
         let roots = self.ancestry.roots_of(named_in(files, &[]));
@@ -200,6 +212,19 @@ impl Ledger {
                 candidates.push(parent);
             }
         }
+    }
+
+    /// Panics unless each record counts its children, and something has a use for it.
+    pub(crate) fn assert_ancestors_are_held(&self) {
+        let (records, mut children) = (&self.ancestry.0, BTreeMap::<JobId, u64>::new());
+        for (&parent, _) in records.values().flat_map(|it| &it.parents).filter(|(_, root)| root.is_some()) {
+            *children.entry(parent).or_default() += 1;
+        }
+        for (&id, record) in records {
+            assert_eq!(children.remove(&id).unwrap_or(0), record.children);
+            assert!(record.children > 0 || self.job(id).is_some() || self.closed_input(id).is_some());
+        }
+        assert!(children.is_empty(), "a parent has no record");
     }
 
     /// Works out the records from the jobs of an earlier format, so that their descendants carry all that can be known.

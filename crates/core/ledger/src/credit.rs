@@ -50,7 +50,7 @@ impl Contributions {
         Self {
             leading: all[..all.len().min(Self::LEADING_MAX)].to_vec(),
             accounts: all.len() as u64,
-            points: all.iter().map(|contribution| contribution.points).sum(),
+            points: all.iter().map(|contribution| contribution.points).fold(0, u64::wrapping_add),
         }
     }
 }
@@ -63,7 +63,9 @@ impl Job {
         let per_run: Vec<_> = (0..self.stages.len() as u8).map(of_stage).collect();
         let mut points = BTreeMap::<AccountId, u64>::new();
         for (&(account, stage), &runs) in self.vouching_runs.iter().filter(|&(_, &runs)| runs > 0) {
-            *points.entry(account).or_default() += runs * per_run[usize::from(stage)];
+            let earned = points.entry(account).or_default();
+            // Only zettabytes of input could overflow a sum of points. It wraps, as it did when old logs were first applied.
+            *earned = earned.wrapping_add(runs.wrapping_mul(per_run[usize::from(stage)]));
         }
         let mut all: Vec<_> =
             points.into_iter().map(|(account, points)| Contribution { account, points }).collect();

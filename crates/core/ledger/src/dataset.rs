@@ -62,7 +62,7 @@ pub(crate) struct Datasets {
 }
 
 /// What some datasets add up to.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sums {
     /// In two halves, since sizes are their senders' claims, and must not overflow.
     bytes: [u64; 2],
@@ -220,6 +220,15 @@ impl Datasets {
     /// Begins a dataset's age afresh.
     pub fn touch(&mut self, id: DatasetId) {
         self.update(id, |dataset| dataset.since = None);
+    }
+
+    /// Panics unless all else follows from the datasets themselves.
+    pub fn assert_sums_and_indexes(&self) {
+        let mut afresh = Self::default();
+        self.iter().for_each(|(id, dataset)| afresh.insert(id, dataset.clone()));
+        assert!((&afresh.uploads, &afresh.fresh, &afresh.names) == (&self.uploads, &self.fresh, &self.names));
+        assert!((afresh.total, afresh.lasting) == (self.total, self.lasting));
+        assert!(self.by_owner.iter().all(|(owner, &sums)| afresh.of_owner(owner) == sums));
     }
 
     fn count(&mut self, dataset: &Dataset, combine: fn(u64, u64) -> u64) {

@@ -25,6 +25,7 @@ mod format;
 mod format_3_pause;
 mod handover;
 mod intake;
+mod invariants;
 mod job;
 mod kept_input;
 mod load;

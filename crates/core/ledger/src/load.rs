@@ -90,7 +90,7 @@ const KEPT_INPUT_BYTES: usize = 4096;
 const INCLUDED_BYTES: usize = 128;
 
 /// An amount of each [`Resource`], in their order.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Load([u64; 3]);
 
 impl Load {

@@ -352,7 +352,8 @@ impl Members {
     pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>, contributions: &[Contribution]) {
         let mut accounts = self.accounts.focus_mut();
         for contribution in contributions {
-            accounts.index_mut(contribution.account.0 as usize).points += contribution.points;
+            let account = accounts.index_mut(contribution.account.0 as usize);
+            account.points = account.points.wrapping_add(contribution.points);
         }
         for (id, earned) in earnings {
             let account = accounts.index_mut(id.0 as usize);

@@ -1,10 +1,15 @@
 //! The replicated log's entries. Every coordinator applies each of them, and again after each restart.
 
+mod datasets;
+
+use std::{fs, path::Path, process, sync::LazyLock};
+
 use assay_commitment::{Hash, PieceRef};
-use assay_ledger::{AccountRequest, Admin, Command, Ledger, SignUp};
+use assay_ledger::{AccountRequest, Action, Admin, Command, Format, Ledger, SignUp, Snapshot};
+use assay_protocol::{FORMATS, OLDEST_WRITTEN_FORMAT};
 
 use crate::{
-    FuzzTarget,
+    FuzzTarget, TempFolder,
     coordinator::{self, JOB},
     decode_each, encode,
 };
@@ -12,25 +17,83 @@ use crate::{
 /// The ledger takes time and memory in proportion to a job's tasks, and allows four million.
 const TASKS_MAX: u64 = 1000;
 
-/// Any list of commands, also those that no correct leader would propose. The ledger must not panic, must never change
-/// how a job has ended, and must come back from its snapshot as it was.
+/// Any list of commands, also those that no correct leader would propose. The first byte chooses the ledger to start from. It must
+/// not panic, its tables must agree, it must never change how a job has ended, and it must come back from its snapshot as it was.
 pub const COMMANDS: FuzzTarget = FuzzTarget { name: "ledger", run, seeds };
 
+/// An empty ledger of each format, and the snapshot that each release left in `tests/formats`.
+static STARTS: LazyLock<Vec<Ledger>> = LazyLock::new(|| {
+    let empty = (FORMATS.oldest..=FORMATS.newest).map(|number| {
+        let mut ledger = Ledger::at_start_of_log();
+        ledger.apply(activate(number), &mut Vec::new());
+        ledger
+    });
+    let releases = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/formats")).unwrap();
+    let mut grids =
+        Vec::from_iter(releases.map(|it| it.unwrap().path().join("grid.tar.gz")).filter(|it| it.exists()));
+    grids.sort();
+    empty.chain(grids.iter().map(|grid| recorded_ledger(grid))).collect()
+});
+
+fn recorded_ledger(grid: &Path) -> Ledger {
+    let folder = TempFolder::new();
+    assert!(
+        process::Command::new("tar")
+            .arg("-xzf")
+            .arg(grid)
+            .current_dir(folder.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    assay_raft::fuzzing::snapshot_in::<Snapshot>(&folder.path().join("coordinator")).unwrap().0
+}
+
+fn activate(format: u32) -> Command {
+    Command::Activate(Format::numbered(format).expect("this release has it"))
+}
+
 fn run(input: &[u8]) -> bool {
-    let (mut ledger, mut ending) = (Ledger::default(), None);
-    for command in decode_each::<Command>(input) {
-        if matches!(&command, Command::Submit(submission) if submission.pipeline.task_count() > TASKS_MAX) {
-            continue;
+    let (&start, commands) = input.split_first().unwrap_or((&0, &[]));
+    let (mut ledger, mut ending) = (STARTS[usize::from(start) % STARTS.len()].clone(), None);
+    for command in decode_each::<Command>(commands).filter(|command| tasks_of(command) <= TASKS_MAX) {
+        let migration = ledger.overdue_migration().filter(|_| is_new_in_format_4(&command));
+        for command in migration.into_iter().chain([command]) {
+            ledger.apply(command, &mut Vec::new());
+            ledger.assert_invariants();
         }
-        ledger.apply(command, &mut Vec::new());
         if let Some(job) = ledger.job(JOB) {
             assert!(ending.is_none() || ending == job.ending, "a job's ending has changed");
             ending.clone_from(&job.ending);
         }
     }
-    let snapshot = encode(&ledger);
-    assert!(encode(&postcard::from_bytes::<Ledger>(&snapshot).expect("a snapshot loads")) == snapshot);
+    for format in OLDEST_WRITTEN_FORMAT..=FORMATS.newest {
+        ledger.apply(activate(format), &mut Vec::new());
+        let snapshot = encode(&Snapshot(ledger));
+        ledger = postcard::from_bytes::<Snapshot>(&snapshot).expect("a snapshot loads").0;
+        ledger.assert_invariants();
+        assert!(encode(&Snapshot(ledger.clone())) == snapshot);
+    }
     ending.is_some()
+}
+
+fn tasks_of(command: &Command) -> u64 {
+    match command {
+        Command::Submit(submission) => submission.pipeline.task_count(),
+        Command::Order(order) => match &order.action {
+            Action::Submit(submission) => submission.pipeline.task_count(),
+            _ => 0,
+        },
+        _ => 0,
+    }
+}
+
+/// Whether it is about room or datasets. A leader migrates an earlier ledger before it logs such a command.
+fn is_new_in_format_4(command: &Command) -> bool {
+    match command {
+        Command::Order(order) => matches!(order.action, Action::Begin(..)),
+        _ => matches!(command, Command::Begin(..) | Command::Measured(_) | Command::Grow { .. }),
+    }
 }
 
 fn seeds() -> Vec<Vec<u8>> {
@@ -54,5 +117,18 @@ fn seeds() -> Vec<Vec<u8>> {
         Command::Expire { now: 1 << 30 },
         Command::Delete(JOB),
     ];
-    coordinator::logs().map(|log| log.iter().chain(&others).flat_map(encode).collect()).collect()
+    let logs = Vec::from_iter(coordinator::logs().map(|log| [&log[..], &others].concat()));
+    let mut seeds = Vec::new();
+    for (start, ledger) in (0..).zip(STARTS.iter()) {
+        // The draws of auditors in those logs do not fit a ledger that has accounts already, so a job may never end there.
+        let end = ledger.members().accounts().next().map(|_| Command::Fail {
+            job: JOB,
+            reason: "cancelled".into(),
+            at: 1,
+        });
+        for log in logs.iter().chain([&datasets::log(ledger)]) {
+            seeds.push([start].into_iter().chain(log.iter().chain(&end).flat_map(encode)).collect());
+        }
+    }
+    seeds
 }

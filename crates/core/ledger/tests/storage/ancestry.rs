@@ -173,3 +173,25 @@ fn a_parent_that_ran_during_its_childs_upload_is_known_from_format_5_on() {
         assert_eq!(grid.ledger.parents(JobId(1)), [(JobId(2), root)].into());
     }
 }
+
+#[test]
+fn records_that_have_filled_their_share_of_the_ledger_leave_room_only_for_jobs_with_few_parents() {
+    let (mut grid, parents) = (Grid::new(), Vec::from_iter(100..100_100));
+    let has_room = |grid: &Grid, count: usize| {
+        let file = |&parent| InputSummary {
+            name: format!("job:{}/f", JobId(parent)),
+            bytes: 1,
+            records: 1,
+            sha256: None,
+        };
+        let bare = Submission::bare(JobId(99), grid.pipeline.clone(), Vec::new(), AuditPolicy::Weighted);
+        grid.ledger
+            .has_room_for_parents(&Submission { inputs: parents[..count].iter().map(file).collect(), ..bare })
+    };
+    for job in 0..20 {
+        assert!(has_room(&grid, 257));
+        grid.submit_reading(job, &parents, &[]);
+        grid.stop(job);
+    }
+    assert_eq!([256, 257].map(|count| has_room(&grid, count)), [true, false]);
+}

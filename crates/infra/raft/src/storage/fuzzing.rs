@@ -62,3 +62,8 @@ pub fn recover(dir: &Path) -> io::Result<Option<Recovered>> {
         outcome => outcome.map(Some),
     }
 }
+
+/// The state in the snapshot of a member's folder.
+pub fn snapshot_in<M: serde::de::DeserializeOwned>(dir: &Path) -> io::Result<M> {
+    Ok(read_machine(std::fs::File::open(dir.join(snapshots::NAME))?)?.0)
+}

@@ -268,6 +268,11 @@ pub(super) async fn acknowledge(
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
+    if !submitter.ledger.has_room_for_parents(&submission) {
+        return Err(invalid(
+            "the grid has no room to record so many parents; read fewer jobs' results at once",
+        ));
+    }
     if let Some(parent) = submitter.ledger.overlooked_parent(&submission) {
         return Err(Cause::Conflict.because(format!(
             "job {parent} is newer than this upload, so the receipt cannot name its result until the grid's operator has run \
