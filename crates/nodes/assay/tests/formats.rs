@@ -4,6 +4,7 @@
 //! can still be upgraded also has `grid.tar.gz`: the configuration and disks of the small grid that made the result,
 //! killed in the middle of its second job, with an invitation, a token, and what its API answered. Its keys guard nothing.
 //! From release 0.4.0 on, it also has an open upload whose mappers have begun, and a job that began so and is finalized.
+//! From 0.5.0 on there is `datasets.tar.gz` too, which `tests/formats/record-datasets` describes.
 
 #![cfg(feature = "lab")]
 
@@ -16,7 +17,7 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_api::{JobStatus, Receipt, Receipt1, ReceiptWithAncestors};
+use assay_api::{Dataset, JobStatus, Receipt, Receipt1, ReceiptWithAncestors};
 use assay_commitment::Signed;
 use assay_dataflow::Listing;
 use assay_deploy::Node;
@@ -121,6 +122,55 @@ fn the_backups_of_earlier_releases_are_restored() -> Result<()> {
             grid.json::<assay_api::Retention>("retention show")?,
             assay_api::Retention { seconds, paused: true }
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn the_datasets_chains_and_uploads_of_each_release_are_whole_on_its_disks_and_in_its_backup() -> Result<()> {
+    let archives = recorded_releases().into_iter().map(|release| release.join("datasets.tar.gz"));
+    let archives = Vec::from_iter(archives.filter(|archive| archive.exists()));
+    assert!(!archives.is_empty());
+    for (archive, is_restored) in archives.iter().flat_map(|archive| [(archive, false), (archive, true)]) {
+        let mut grid = Grid::empty()?;
+        unpack(archive, grid.dir.path())?;
+        if is_restored {
+            grid.run("restore --whole-grid --coordinator coordinator.toml --notary notary.toml backup.tar")?;
+        }
+        grid.start_trusted_nodes()?;
+        read_datasets_and_close_uploads(&mut grid)?;
+    }
+    Ok(())
+}
+
+/// It does all of that twice: in the format that was recorded, and then in the newest.
+fn read_datasets_and_close_uploads(grid: &mut Grid) -> Result<()> {
+    let datasets: Vec<Dataset> = serde_json::from_str(&grid.read("datasets.json")?)?;
+    assert_eq!((grid.json::<Vec<Dataset>>("dataset list")?, datasets.len()), (datasets.clone(), 3));
+    assert!(grid.status("deleted")?.deleted);
+    grid.start(&format!(
+        "worker run --dir worker {ANY_PC} --invitation {}",
+        grid.run("invitation create newcomer")?
+    ))?;
+    for upload in ["first-upload", "second-upload"] {
+        for job in ["parent", "child", "overlooking", "joined"] {
+            grid.run(&format!("job fetch {job} --out {upload}-{job}"))?;
+            assert_eq!(
+                grid.read(&format!("{upload}-{job}/receipt.json"))?,
+                grid.read(&format!("results/{job}/receipt.json"))?
+            );
+        }
+        for dataset in &datasets {
+            let again: JobStatus = grid.json(&format!("job submit --wait dataset:{}", dataset.id))?;
+            assert_eq!(again.root, grid.status(&dataset.job.to_string())?.root);
+            assert!(!again.parents.is_empty() && again.parents.values().all(Option::is_some));
+        }
+        let upload = grid.read(upload)?;
+        grid.run(&format!("job add {upload} --source 1 2.fq"))?;
+        grid.run(&format!("job close {upload}"))?;
+        grid.run(&format!("job wait {upload} --timeout 5m"))?;
+        assert_eq!(grid.status(&upload)?.root, grid.status("overlooking")?.root);
+        grid.run("cluster activate")?;
     }
     Ok(())
 }
