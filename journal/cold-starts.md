@@ -34,5 +34,5 @@ A cold start now skips at least 2^30, and any other recovery under 2^24. So the 
 
 ## Limits
 
-- A request without `Assay-Edit` has no age. If it is held up until after the confirmation, it takes effect.
-- An entry at the end of a snapshot's log may have been acknowledged, so it is applied, even if the lost history dropped it.
+- A request without `Assay-Edit` has no age. From format 5 on it [never destroys](bugs/deletion-outlives-confirmation.md) what is older than the cold start.
+- An entry at the end of a snapshot's log may have been acknowledged, so it is applied, even if the lost history dropped it. [No fix is possible](admitted-holes.md#the-end-of-a-snapshots-log).
