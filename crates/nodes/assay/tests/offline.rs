@@ -167,6 +167,35 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
 }
 
 #[test]
+fn a_sum_of_results_that_share_reads_needs_to_be_allowed() {
+    let shell = Shell::new();
+    shell.write("june.fa", ">three\nCGTACGTTGCATT\n");
+    shell.write("renamed.fa", ">three\nCGTACGTTGCATT\n");
+    shell.write("july.fa", ">four\nGTACGTTGCATTG\n");
+    for line in [
+        "reference --k 11 --min-count 1 --out spring reads.fa june.fa",
+        "reference --k 11 --min-count 1 --out summer renamed.fa july.fa",
+        "reference --k 11 --min-count 1 --out july july.fa",
+        "result merge --out running spring",
+        "result merge --rule subtract --out only-spring spring july",
+        "result merge --rule intersect --out both spring july",
+        "result merge --out sound only-spring july",
+    ] {
+        assert_eq!(shell.run(line).0, 0, "{line}");
+    }
+    for results in
+        ["spring summer", "summer running", "only-spring spring", "july both", "only-spring summer"]
+    {
+        let said = shell.complaints(&[&format!("result merge --out refused {results}")]);
+        assert!(said.contains("would count those twice"), "{said}");
+    }
+    assert_eq!(
+        shell.run("result merge --allow-repeats --out twice spring summer").1,
+        shell.run("reference --k 11 --min-count 1 --out all reads.fa june.fa renamed.fa july.fa").1
+    );
+}
+
+#[test]
 fn a_gene_is_found_whatever_its_layout_and_also_as_rna() {
     let shell = Shell::new();
     shell.write("gene.fa", ">gene\nGATTACAGGCCATGACGTTC\n");

@@ -101,27 +101,18 @@ pub(crate) fn check_included(datasets: &[DatasetContents]) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Refuses a file that is in two of a job's datasets, or in one of them and among the `uploaded`. Nobody can tell whether they were
-/// once distinct files, so they are told by their checksums, and by their names and sizes where one has none.
+/// Refuses a file that is in two of a job's datasets, or in one of them and among the `uploaded`.
 pub(crate) fn check_datasets(datasets: &[&DatasetContents], uploaded: &[InputSummary]) -> anyhow::Result<()> {
-    let mut by_checksum = BTreeMap::new();
-    let mut by_name = BTreeMap::new();
-    for (at, files) in datasets.iter().map(|it| &it.files[..]).chain([uploaded]).enumerate() {
-        for file in files.iter().filter(|file| file.records > 0) {
-            let equal = file.sha256.map(|sha256| *by_checksum.entry(sha256).or_insert(at));
-            let (namesake, checksum) =
-                *by_name.entry((&file.name, file.bytes, file.records)).or_insert((at, file.sha256));
-            let namesake = checksum.and(file.sha256).is_none().then_some(namesake);
-            if let Some(first) = equal.into_iter().chain(namesake).find(|&first| first != at) {
-                bail!(
-                    "{} is given more than once: dataset {} has it. {ADVICE}",
-                    file.name,
-                    datasets[first].dataset.id
-                );
-            }
+    match crate::origin::overlap::shared_file(datasets.iter().map(|it| &it.files[..]).chain([uploaded])) {
+        Some((file, [first, _])) => {
+            bail!(
+                "{} is given more than once: dataset {} has it. {ADVICE}",
+                file.name,
+                datasets[first].dataset.id
+            )
         }
+        None => Ok(()),
     }
-    Ok(())
 }
 
 #[test]

@@ -162,20 +162,25 @@ impl Reference {
         ensure!(machine.memory_bytes >= Resources::THREAD_BYTES_MIN, "--memory must be at least 64MB");
         let cannot_write = || format!("cannot write the result to {}", self.out.display());
         let staging = Staging::create(&self.out, &[]).with_context(cannot_write)?;
-        let root = match user {
+        let outcome = match user {
             Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &staging.dir, threads)
-                .map(|listing| listing.hash())
+                .map(|listing| (listing.hash(), None))
                 .map_err(anyhow::Error::from),
             None => {
-                assay_tidewater::reference(&files, params, &staging.dir, machine).map_err(anyhow::Error::from)
+                // Checksums take time, and only a result that has every k-mer can go into a sum.
+                let is_summable = params.min_count == 1;
+                let files = Vec::from_iter(files.iter().map(|file| file.clone().with_checksum(is_summable)));
+                assay_tidewater::reference_with_inputs(&files, params, &staging.dir, machine)
+                    .map(|(root, inputs)| (root, Some(inputs)))
+                    .map_err(anyhow::Error::from)
             }
         };
         bar.finish_and_clear();
-        let root = root?;
+        let (root, counted_files) = outcome?;
         pipes.check(&files)?;
         // The result's own files do not record this, and a merge must know it.
-        if params.min_quality > 0 {
-            let ancestry = Ancestry::counted(params.min_quality.into());
+        if let Some(inputs) = counted_files {
+            let ancestry = Ancestry::counted(params.min_quality.into()).of_files(inputs);
             Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
         }
         staging.publish(None).with_context(cannot_write)?;
