@@ -115,29 +115,15 @@ impl<R: Records> Parser<'_, R> {
 
     /// Names the files that would otherwise be taken for malformed FASTQ.
     fn refuse_lookalikes(&mut self) -> Result<(), CutError> {
-        const UTF_16: &str = "is text in UTF-16; read it as <(iconv -f UTF-16 -t UTF-8 FILE)";
-        const LOOKALIKES: [(&[u8], &str); 5] = [
-            (b"\xff\xfe", UTF_16),
-            (b"\xfe\xff", UTF_16),
-            (b"@HD\tVN:", "is SAM; read it as <(samtools fastq FILE)"),
-            (b"@SQ\tSN:", "is SAM; read it as <(samtools fastq FILE)"),
-            (b"\x5d\0\0", "is compressed with LZMA; read it as <(xz -dc FILE)"),
-        ];
         if !self.contents.is_first() || self.peek()?.is_none() {
             return Ok(());
         }
+        self.contents.require_decoded_text()?;
         let head = self.contents.text.fill_buf().expect("peeking filled the buffer");
-        let lookalike = LOOKALIKES.iter().find(|(magic, _)| head.starts_with(magic));
-        let inner = decode::Compression::of(head);
-        if let (Some(outer), Some(_)) = (self.contents.compression(), inner) {
-            let advice =
-                format!("is compressed twice, as a .bam.gz is; read it as <({} -dc FILE)", outer.name());
-            return Err(self.malformed(1, &advice));
+        if head.starts_with(b"@HD\tVN:") || head.starts_with(b"@SQ\tSN:") {
+            return Err(self.malformed(1, "is SAM; read it as <(samtools fastq FILE)"));
         }
-        match lookalike {
-            Some((_, advice)) => Err(self.malformed(1, advice)),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     fn fasta(&mut self) -> Result<u64, CutError> {

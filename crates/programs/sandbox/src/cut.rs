@@ -71,6 +71,9 @@ fn record_shape(split: RecordSplit) -> (u64, usize) {
 fn open<'a>(input: &InputSettings, file: &'a InputFile) -> Result<InputContents<'a>, CutError> {
     let mut contents =
         if input.inflate { InputContents::open(file) } else { InputContents::open_verbatim(file) }?;
+    if input.inflate && input.split == RecordSplit::Lines && input.header.is_empty() {
+        contents.require_decoded_text()?;
+    }
     let (header, mut found) = (&input.header, Vec::new());
     let read = contents.reader().take(header.len() as u64).read_to_end(&mut found);
     read.map_err(|cause| contents.explain("byte 0".into(), cause))?;

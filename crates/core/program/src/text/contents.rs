@@ -154,6 +154,29 @@ impl<'a> InputContents<'a> {
         }
     }
 
+    /// Call it before reading lines. It refuses a file that begins like text in a wide encoding, or is still compressed.
+    pub fn require_decoded_text(&mut self) -> Result<(), CutError> {
+        const UTF_16: &str = "is text in UTF-16; read it as <(iconv -f UTF-16 -t UTF-8 FILE)";
+        const UTF_32: &str = "is text in UTF-32; read it as <(iconv -f UTF-32 -t UTF-8 FILE)";
+        const ENCODINGS: [(&[u8], &str); 5] = [
+            (b"\xff\xfe\0\0", UTF_32),
+            (b"\0\0\xfe\xff", UTF_32),
+            (b"\xff\xfe", UTF_16),
+            (b"\xfe\xff", UTF_16),
+            (b"\x5d\0\0", "is compressed with LZMA; read it as <(xz -dc FILE)"),
+        ];
+        let found = self
+            .fill()
+            .map(|head| (ENCODINGS.iter().find(|(magic, _)| head.starts_with(magic)), Compression::of(head)));
+        let (encoding, inner) = found.map_err(|cause| self.explain("line 1".into(), cause))?;
+        if let (Some(outer), Some(_)) = (self.compression(), inner) {
+            let advice =
+                format!("is compressed twice, as a .bam.gz is; read it as <({} -dc FILE)", outer.name());
+            return Err(self.file.malformed("line 1", advice));
+        }
+        encoding.map_or(Ok(()), |&(_, advice)| Err(self.file.malformed("line 1", advice)))
+    }
+
     /// Call it if the text ends within `line`. A file may, but a pipe does so when its writer has died. A compressed
     /// stream that was decoded to its end has not been cut.
     pub fn accept_unended_line(&self, line: u64) -> Result<(), CutError> {
@@ -166,7 +189,7 @@ impl<'a> InputContents<'a> {
     }
 
     /// The file's compression, once some of its text has been read.
-    pub(super) fn compression(&self) -> Option<Compression> {
+    fn compression(&self) -> Option<Compression> {
         Compression::of(&self.raw.head.lock().unwrap())
     }
 

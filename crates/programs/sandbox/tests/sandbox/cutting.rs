@@ -155,3 +155,14 @@ proptest::proptest! {
         assert!(parts.concat() == text.as_bytes() && parts.iter().all(|part| part.ends_with(b"\n")));
     }
 }
+
+#[test]
+fn lines_in_a_wide_encoding_or_compressed_twice_are_refused_unless_bytes_are_wanted_as_they_are() {
+    let twice = gzip(&gzip(b"a\n"));
+    for (bytes, cause) in
+        [(&b"\xff\xfea\0\n\0"[..], "UTF-16"), (b"\0\0\xfe\xff\0\0\0\n", "UTF-32"), (&twice, "twice")]
+    {
+        assert!(cut("split = 'lines'", &[bytes]).unwrap_err().to_string().contains(cause));
+        assert!(cut("split = 'lines'\ninflate = false", &[bytes]).unwrap().concat().starts_with(bytes));
+    }
+}
