@@ -19,17 +19,17 @@ const NAMES: u32 = 0;
 const UNMATCHED: &str = "*";
 
 fn screen(kernel: &Kernel) -> Result {
-    let counts = count_reads(kernel, sequence_names(kernel)?.len())?;
+    let counts = count_reads(kernel, count_sequences(kernel)?)?;
     Ok(kernel.output(0).write_all(&encode(&counts))?)
 }
 
 fn screen_implies(seal: &Seal) -> Result {
-    add_items(seal, &count_reads(seal, sequence_names(seal)?.len())?)
+    add_items(seal, &count_reads(seal, count_sequences(seal)?)?)
 }
 
 fn screen_tally(seal: &Seal) -> Result {
     let counts = decode(seal.output(0))?;
-    if counts.len() != sequence_names(seal)?.len() + 1 {
+    if counts.len() != count_sequences(seal)? + 1 {
         return Err("there must be one count for each row".into());
     }
     add_items(seal, &counts)
@@ -61,8 +61,16 @@ fn total_tally(seal: &Seal) -> Result {
 
 /// An item is a row's number, since two sequences may have the same name.
 fn add_items(seal: &Seal, counts: &[u64]) -> Result {
-    (0u32..).zip(counts).for_each(|(row, &count)| seal.add_item(0, &row.to_le_bytes(), count));
+    let matched = (0u32..).zip(counts).filter(|&(_, &count)| count > 0);
+    matched.for_each(|(row, &count)| seal.add_item(0, &row.to_le_bytes(), count));
     Ok(())
+}
+
+/// A short part has little fuel for its seal, however large the reference is. So no name is copied.
+fn count_sequences(task: &Task) -> Result<usize> {
+    let mut names = Vec::new();
+    task.side_input(NAMES).read_to_end(&mut names)?;
+    Ok(names.iter().filter(|&&byte| byte == b'\n').count())
 }
 
 fn sequence_names(task: &Task) -> Result<Vec<String>> {

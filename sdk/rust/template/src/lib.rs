@@ -33,7 +33,7 @@ fn sum(kernel: &Kernel) -> Result {
 
 /// A cheat, which only `assay pipeline check` runs: it skips the work, and writes a table that looks right.
 fn count_lazily(kernel: &Kernel) -> Result {
-    let guess = kernel.side_input(0).lines().map(|barcode| Ok((barcode?, 1))).collect::<Result<Table>>()?;
+    let guess = barcodes(kernel)?.into_iter().map(|barcode| (barcode, 1)).collect();
     Ok(kernel.output(0).write_all(spell(&guess).as_bytes())?)
 }
 
@@ -58,9 +58,19 @@ fn add_items(seal: &Seal, table: Table) -> Result {
     Ok(())
 }
 
-fn count_reads(task: &Task) -> Result<Table> {
-    let barcodes = task.side_input(0).lines().collect::<std::io::Result<Vec<_>>>()?;
+/// People write this list, and their editors add blank lines, spaces and a byte order mark.
+fn barcodes(task: &Task) -> Result<Vec<String>> {
+    let text = std::io::read_to_string(task.side_input(0))?.to_ascii_uppercase();
+    let barcodes = Vec::from_iter(text.trim_start_matches('\u{feff}').split_whitespace().map(String::from));
     assert!(!barcodes.is_empty(), "the list of barcodes is empty");
+    for barcode in &barcodes {
+        assert!(barcode.bytes().all(|letter| b"ACGT".contains(&letter)), "{barcode:?} is not a barcode");
+    }
+    Ok(barcodes)
+}
+
+fn count_reads(task: &Task) -> Result<Table> {
+    let barcodes = barcodes(task)?;
     let mut table = Table::new();
     for input in task.all_inputs() {
         // With `split = "fastq"`, every input is whole records of four lines.

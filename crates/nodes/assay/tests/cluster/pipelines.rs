@@ -248,6 +248,12 @@ fn the_rust_template_reads_fastq_and_a_side_input_and_a_panic_reaches_its_author
         "ACGT\t2\nTTAG\t1\n"
     );
 
+    fs::write(template.join("barcodes.txt"), "\u{feff}ACGT \r\n\ngatt\rTTAG\n\n").unwrap();
+    assert_eq!(
+        fs::read_to_string(fetch(&cluster, run().id).join("counts.tsv")).unwrap(),
+        "ACGT\t2\nTTAG\t1\n"
+    );
+
     // A seal would meet the panic first, and keep its message to itself.
     fs::write(template.join("barcodes.txt"), "").unwrap();
     let refusal = cluster.submit(["--pipeline".as_ref(), &*args[0], &*args[1]]).unwrap_err().to_string();

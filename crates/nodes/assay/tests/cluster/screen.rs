@@ -34,6 +34,12 @@ fn the_screening_example_gives_pythons_counts_with_liars_in_each_stage_and_no_au
     let table = fs::read_to_string(fetch(&cluster, job).join("reads.tsv")).unwrap();
     assert_eq!(table, fs::read_to_string(here("expected.tsv")).unwrap());
     assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
+
+    // A short part's seal has little fuel, however many sequences the reference has.
+    let names = String::from_iter((0..400_000).map(|number| format!("ENST{number:011}.1\n")));
+    fs::write(here("reference.names"), names).unwrap();
+    fs::write(here("one.fq"), "@read\nACGT\n+\nIIII\n").unwrap();
+    cluster.submit([&args[0], &args[1], &here("one.fq")]).unwrap();
 }
 
 #[test]
