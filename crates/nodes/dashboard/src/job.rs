@@ -41,6 +41,8 @@ pub struct JobView {
     /// The newest first.
     taints: Vec<TaintView>,
     taints_total: usize,
+    /// Those of them that were caught in this job. The others only made it redo a cheat's work.
+    wrong_results: usize,
 }
 
 #[derive(Serialize)]
@@ -141,6 +143,7 @@ impl JobView {
                 .map(|it| TaintView::of(ledger, job, it))
                 .collect(),
             taints_total: job.taints.len(),
+            wrong_results: ledger.convictions().iter().filter(|it| it.lie.body.job == job.id).count(),
         }
     }
 }

@@ -48,7 +48,8 @@ export function store(room, datasets) {
   const row = (dataset) =>
     html("a.row", { href: `#job=${dataset.job}`, title: dataset.input.first_file ?? "" },
       html(".line", html("code", `dataset:${dataset.id}`), html("span.note", bytes(dataset.bytes))),
-      html(".note", `${plural(dataset.input.files, "file")} · ${dataset.owner}`));
+      html(".note", `${plural(dataset.input.files, "file")} · ${dataset.owner}`),
+      dataset.data_lost && html(".bad", "DATA IS LOST"));
   return [
     title("Store", plural(datasets.length, "dataset")),
     room.free_bytes != null && bar(["committed", (room.kept_bytes + room.granted_bytes) / all], ["proven", room.kept_bytes / all]),

@@ -47,8 +47,8 @@ export function heading(job) {
       figure(job.work_done_percent == null ? "–" : `${job.work_done_percent}%`, "of the work done", "gold"),
       job.ended_at ? figure(elapsed, "in all") : figure(job.eta_s == null ? "–" : `~${duration(job.eta_s)}`, `left, after ${elapsed}`),
       figure(count(proven), `of ${plural(tasks, "task")} verified`),
-      figure(count(job.taints_total), job.taints_total === 1 ? "wrong result caught" : "wrong results caught", job.taints_total ? "bad" : ""),
-      figure(count(recomputed), "tasks redone because of those"),
+      figure(count(job.wrong_results), job.wrong_results === 1 ? "wrong result caught" : "wrong results caught", job.wrong_results ? "bad" : ""),
+      figure(count(recomputed), "tasks redone after a conviction"),
       figure(count(regenerated), "redone because lost or slow")),
   ];
 }

@@ -6,6 +6,7 @@ use axum::Router;
 const FILES: &[(&str, &str)] = &[
     ("/", include_str!("../web/index.html")),
     ("/results/{id}", include_str!("../web/result.html")),
+    ("/results/{id}/", include_str!("../web/result.html")),
     ("/website/result.js", include_str!("../web/result.js")),
     ("/website/search.js", include_str!("../web/search.js")),
     ("/website/spectrum.js", include_str!("../web/spectrum.js")),

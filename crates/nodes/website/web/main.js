@@ -21,7 +21,7 @@ function drawProgress(progress) {
     "figures",
     total(progress.volunteers, "volunteer has helped", "volunteers have helped"),
     total(progress.workers_online, "PC online now", "PCs online now"),
-    total(progress.tasks_credited, "task verified", "tasks verified"),
+    total(progress.tasks_credited, "task credited", "tasks credited"),
     total(progress.jobs_finalized, "job finished", "jobs finished"),
   );
   const { jobs_running: jobs, running_tasks: max, running_tasks_computed: value } = progress;

@@ -7,6 +7,7 @@ import { plot } from "./spectrum.js";
 const RETRY_MS = 5_000;
 const FILES_SHOWN = 10;
 
+history.replaceState(null, "", location.pathname.replace(/\/$/, "") + location.hash);
 const id = encodeURIComponent(location.pathname.split("/").pop());
 const api = `/v1/public/results/${id}`;
 const fileUrl = (path) => `${api}/file?${new URLSearchParams({ path })}`;

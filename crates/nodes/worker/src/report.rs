@@ -104,6 +104,11 @@ fn summarize(state: WorkerState, settings: &Settings, month: &Month, status: &Ru
             format!("Waiting, because {why}")
         }
         (WorkerState::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
+        (WorkerState::Running, None)
+            if status.attempts.is_empty() && status.disk_bytes >= settings.disk.0 =>
+        {
+            format!("Connected, but its limit of {} of disk leaves no room for a task", settings.disk)
+        }
         (WorkerState::Running, None) if status.attempts.is_empty() => {
             "Connected, and waiting for work".into()
         }

@@ -124,10 +124,13 @@ async function refresh() {
   if (status) show(status);
 }
 
-/** Runs `action` on the event, and shows in `errorId` why it failed, if it does. */
+/** Runs `action` on the event, and shows in `errorId` why it failed, if it does. A double click runs it once. */
 function handle(id, type, errorId, action) {
+  let isRunning = false;
   byId(id).addEventListener(type, async (event) => {
     event.preventDefault();
+    if (isRunning) return;
+    isRunning = true;
     say(errorId, "");
     byId(errorId).className = "";
     try {
@@ -136,6 +139,7 @@ function handle(id, type, errorId, action) {
       say(errorId, capitalized(error.message));
       byId(errorId).className = "error";
     }
+    isRunning = false;
   });
 }
 

@@ -82,7 +82,9 @@ fn a_job_is_found_and_described_as_the_commands_do() {
 fn the_stores_bar_adds_what_is_granted_to_what_is_kept_and_a_garbled_token_is_asked_for_again() {
     let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
     let script = "const { store } = await import('/dashboard/grid.js');
-        const [, bar] = store({ kept_bytes: 40e9, granted_bytes: 50e9, free_bytes: 10e9 }, []);
+        const lost = { bytes: 1, input: { files: 1 }, data_lost: true };
+        const [, bar, , [row]] = store({ kept_bytes: 40e9, granted_bytes: 50e9, free_bytes: 10e9 }, [lost]);
+        if (!row.textContent.includes('DATA IS LOST')) return row.textContent;
         location.hash = 'token=“secret”';
         await until(() => text('#refusal').includes('not a token'));
         return [...bar.children].map((layer) => layer.getAttribute('width'));";

@@ -151,7 +151,10 @@ fn the_page_takes_a_list_of_kmers_as_query_does_and_says_when_it_joins_lines() {
         return shown;",
         json!([list, fastq, format!("{}\n{}", &study.gene[..60], &study.gene[60..120])])
     );
-    assert_eq!(browser(&study.page, &script), json!([solid, [["read", solid[0].1]], "joined"]));
+    assert_eq!(
+        browser(&format!("{}/", study.page), &script),
+        json!([solid, [["read", solid[0].1]], "joined"])
+    );
 }
 
 /// A notary that checked or copied the whole shard would find the damage, and would have no other copy to turn to.

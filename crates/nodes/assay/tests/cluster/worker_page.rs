@@ -240,3 +240,21 @@ fn a_worker_that_stops_answers_its_owners_request_first() {
     assert!(reply.starts_with("HTTP/1.1 200"), "the request was dropped: {reply:?}");
     pc.await_status(|status| status["state"] == "stopped");
 }
+
+#[test]
+fn a_double_click_joins_once_and_a_pc_that_lends_no_disk_is_told_why_it_has_no_work() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
+    let pc = Pc::start(cluster.dir().join("ann"), "worker run --keep-running");
+    let joins = format!(
+        "await says('Lend this PC');
+         const ask = fetch, asked = [], button = document.querySelector('#join button');
+         window.fetch = (url, options) => (asked.push(url), ask(url, options));
+         document.getElementById('join-autostart').click();
+         type(limits.disk, '0'), type(code, '{}'), button.click(), button.click();
+         await says('leaves no room for a task');
+         return asked.filter((url) => url === '/api/invitation').length;",
+        invitation.trim()
+    );
+    assert_eq!(drive(&link(&pc), &joins), 1);
+}
