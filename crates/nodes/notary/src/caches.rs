@@ -20,8 +20,8 @@ const JOBS_BYTES_MAX: u64 = 256 << 20;
 const PROGRAMS_MAX: u64 = 32;
 /// A listing of 400,000 files takes 40 MB.
 const LISTINGS_BYTES_MAX: u64 = 128 << 20;
-/// The index of a result takes about 0.5% of its size, and 100 MB at full size.
-const INDEXES_BYTES_MAX: u64 = 512 << 20;
+/// The index of a result takes about 0.5% of its size, and at most 280 MB at full size. Two such fit.
+const INDEXES_BYTES_MAX: u64 = 600 << 20;
 const _: () = assert!(
     GraphIndex::MEMORY_BYTES_MAX + (4 << 20) * size_of::<PieceRef>() < INDEXES_BYTES_MAX as usize,
     "an index that did not fit, with the names of four million shards, would be made again for every proof"

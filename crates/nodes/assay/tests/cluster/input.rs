@@ -152,3 +152,24 @@ fn min_quality_masks_an_upload_a_source_and_an_import_alike_and_is_on_the_receip
         assert!(receipt.contains(r#"\"min_quality\":20"#), "{receipt}");
     }
 }
+
+/// The object is large enough for the notaries to share it, and only one of them reads the last record of `late.fq`.
+#[test]
+fn an_import_judges_the_encoding_by_the_whole_object_or_takes_it_as_stated() {
+    let reads = Reads::new("4500K", 7);
+    let dir = reads.file.parent().unwrap();
+    let script = "sed '4~4{s/./`/g; s/./J/60}' reads.fq > old.fq; sed '$s/./5/' old.fq > late.fq
+        sed '2~4s/./N/60' reads.fq > masked.fq";
+    Command::new("sh").args(["-ec", script]).current_dir(dir).succeed().unwrap();
+    let bucket = assay_lab::BucketServer::serve(dir).unwrap();
+    let cluster =
+        cluster(&format!("--coordinators 1 --notaries 3 --workers 2 --bucket {}", bucket.endpoint()));
+    let root = |args: &str| {
+        let job = cluster.submit(format!("--min-quality 20 {args}").split(' '))?;
+        anyhow::Ok(cluster.wait(job)?.root.unwrap())
+    };
+    assert!(root("s3://lab/old.fq").unwrap_err().to_string().contains("--quality-offset 64"));
+    let masked = assay().reference([dir.join("masked.fq")]).unwrap();
+    assert_eq!(root("--quality-offset 64 s3://lab/old.fq").unwrap(), masked);
+    assert_eq!(root("s3://lab/late.fq").unwrap(), reads.root);
+}

@@ -1,6 +1,8 @@
 //! A result after it has left the grid: its folder, its readers, and the verdicts that scripts act on.
 
-use std::process::Command;
+use std::{process::Command, time::Duration};
+
+use assay_lab::waiting::until;
 
 use super::*;
 use crate::pipelines::Words;
@@ -76,6 +78,30 @@ fn a_file_that_two_jobs_have_read_is_not_summed_twice() {
         merge.args([&cluster.dir().join("sum"), &one_lane_folder, &fetch(&cluster, both_lanes)]);
         assert!(merge.succeed().unwrap_err().to_string().contains("would count those twice"), "{earlier}");
     }
+}
+
+/// A notary's cache remembers where a part lay for a minute, which is longer than the part may last.
+#[test]
+fn a_results_file_can_be_read_once_an_equal_part_is_deleted() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("100K", 1));
+    let dir = reads.file.parent().unwrap();
+    let source = "#include <stdio.h>\nint main(void) { for (int c; (c = getchar()) != EOF;) putchar(c); }";
+    let stages = "input = { split = 'fastq' }\nstage = [{ name = 'cat', command = ['cat.wasm'], tasks = 1, files = ['out'] }]";
+    fs::write(dir.join("cat.c"), source).unwrap();
+    fs::write(dir.join("cat.toml"), stages).unwrap();
+    let mut compile = Command::new(Path::new(crate::pipelines::BUILD).with_file_name("../wasi/cc"));
+    compile.args(["cat.c", "-o", "cat.wasm"]).current_dir(dir).succeed().unwrap();
+    let pipeline = dir.join("cat.toml").display().to_string();
+    let run = |args: &[&str]| cluster.wait(cluster.submit(args).unwrap()).unwrap();
+
+    let first = run(&["--pipeline", &pipeline, "--keep-input", reads.file.to_str().unwrap()]);
+    let dataset = first.dataset.unwrap().to_string();
+    run(&["--pipeline", &pipeline, &format!("dataset:{dataset}")]);
+    let name = format!("input/{}", Hash::of(&fs::read(&reads.file).unwrap()));
+    let part = files_in(cluster.dir()).into_iter().find(|path| path.ends_with(&name)).unwrap();
+    cluster.command(["dataset", "delete", &dataset]).succeed().unwrap();
+    until("the part to go", Duration::from_secs(180), || Ok((!part.exists()).then_some(()))).unwrap();
+    assert_eq!(run(&[&format!("job:{}/out", first.id)]).root, Some(reads.root));
 }
 
 /// A power cut keeps what was synced, and may keep any renaming.
