@@ -52,6 +52,21 @@ Clients and coordinators choose the same notary for a job, so only one pays. If 
 The index holds subtrees for *spans* of 64 kB, and not each bucket's hash. A hash for each bucket would take up to 75 MB even for a result of modest size, and a stranger who asked for a few published results in turn could then
 keep the notaries indexing for ever.
 
+## Reading only the spans
+
+An object's name vouches only for all of it, so a proof used to hash or copy each shard that it touched. That [read the whole result](bugs/search-reads-whole-result.md), and [failed on a full store](bugs/query-fails-on-full-store.md).
+Only the last option was built.
+
+| Option | |
+|---|---|
+| Count whole shards against the limit, and free each after use | No gene could be searched for in a large result. |
+| Read ranges unchecked, since the client checks the proof | A damaged copy would never be marked or passed over. |
+| Store each shard's BLAKE3 tree | It is a new kind of object, which stored results lack. |
+| **Hash each span while indexing, and have the store check a range against that** | Nothing new is stored, and a bad range is handled as a bad object is. |
+
+A review feared that the index of a result over 100 GB could never fit its cache. It does, since spans and subtrees share no bucket, and there are 2,097,152 of those: at most 260 MB for any result. The build asserts it.
+More than two results of full size that are queried in turn at one notary would still evict each other.
+
 ## Strangers
 
 - **A look-up costs far more work than its answer has bytes,** so the limit on bytes does not bound it. Each coordinator runs one at a time, in a queue like the one in which addresses take turns to open results.

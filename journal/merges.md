@@ -20,8 +20,10 @@ Results cut a full bucket into slices at different places. The join takes all co
 ## What is refused, and what cannot be
 
 `origin.json` keeps the root of everything that was added in, so the same result is refused twice, also through an earlier sum. So are other k, other `--min-quality`, and a sum of results without their singletons.
-Nothing shows that two *different* counts share some reads. The outcome of `subtract` or `intersect` may be added to anything, since a difference and its complement rightly are.
-A folder of `assay reference` has no checksums unless it has an origin, so damage there that leaves well-formed shards passes into a merge.
+It also keeps the files that were counted, from each receipt or from `reference`, so [a file that two counts share](bugs/merge-counts-shared-file-twice.md) is refused by the rule that datasets have.
+A difference carries those of its first parent, and an intersection those of all. We first let both be added to anything, since a difference and its complement rightly are. But so was a difference to its own parent,
+and telling those apart would take an algebra of sets. Both now need `--allow-repeats`.
+Nothing shows that two files with other bytes hold the same reads, as one and its compressed copy do.
 
 ## Steps
 

@@ -1,0 +1,32 @@
+# Phred+33 or Phred+64
+
+**A file is taken for Phred+33 if anything in it shows that, or if it looks like Illumina's of today. Otherwise it is refused, and `--quality-offset` says which it is.**
+
+## The problem
+
+FASTQ does not name its encoding, and the two overlap. A guess from the first 100,000 qualities [let Phred+64 pass unmasked](bugs/phred-64-passes-unmasked.md), and refused consensus reads with no way on.
+
+## The rule
+
+| The whole file's letters | |
+|---|---|
+| One is below `;`, or above `r` | Phred+33. In Phred+64 those would be under -5, or over 50. |
+| The best is at most `K`, and is not `B` | Phred+33. Otherwise no base would be better than 11. Only a failed run is like that, and it is all `B`. |
+| Both encodings mask the same bases | It does not matter. |
+| Anything else | Refused, with the range in each encoding. |
+
+A Phred+64 file that was joined to a newer one would pass by the first row, and 0.5.0 refused it if it came first. So 100,000 qualities in a row that are typical of Phred+64 are refused wherever they stand.
+A shorter or less typical stretch passes, and so may one that a slice's end cuts in two. Nothing tells those from very good reads.
+
+## Options
+
+Only the last was built.
+
+| Option | |
+|---|---|
+| Always demand the option | It is the only rule with no guess, but breaks every command that has `--min-quality`, for files that ended in 2011. |
+| Judge each read, or each slice | One very good read would refuse a file, or the verdict would depend on whether it was compressed. |
+| Send each slice's range to the client with its summary | Summaries are in receipts and in the ledger, whose layouts are fixed. |
+| **A slice that is in doubt has its machine read the file from the start, up to the first telling letter** | If the file is in doubt, so is the slice with its best letter. Machines need not talk, and ordinary files are read once. |
+
+The option is one of the job's parameters, so sources and notaries get it with the job, and the receipt has it. It applies to all of a job's files.
