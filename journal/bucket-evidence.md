@@ -17,8 +17,9 @@ These were compared by argument.
 | Which writes are read back? | Those that nothing counts later: a result's listing, a finalization record, and a move. | All. That doubles the traffic, and parts and result files are already counted by a listing before the job is acknowledged or finalized. |
 | What must a backup have? | What its own ledger needs, which the coordinator writes beside its copy, and what the present ledger needs. | The present ledger alone, which forgets a job that is deleted during the backup. Reading the copied log, which takes a Raft member. |
 
+We first left backups of disks alone, since a folder's listing fails instead of ending early. That overlooked [files that have rotted](bugs/backup-saves-damaged-file.md).
+
 ## Limits
 
 - A host with no coordinator, or a backup that release 0.5 began, has only the present ledger to go by.
-- A backup of disks is not compared with the ledger. Each host has only its share, and a folder's listing fails instead of ending early.
 - A bucket that lists an object with the right size is believed to have its bytes, until they are read.

@@ -44,12 +44,12 @@ impl Bucket {
     pub async fn connect(&self) -> Result<Arc<AmazonS3>, Error> {
         let objects = self.build(self.builder()?)?;
         // Nothing is in this folder. A server that cannot list all of a large bucket may still list small ones.
-        objects
-            .list(Some(&"probe".into()))
-            .next()
-            .await
-            .transpose()
-            .map_err(|cause| self.unusable(&cause))?;
+        objects.list(Some(&"probe".into())).next().await.transpose().map_err(|error| {
+            // The library's own message stops short of a refused certificate.
+            let causes =
+                std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
+            self.unusable(&format!("{error}: {}", causes.last().unwrap_or(&error)))
+        })?;
         Ok(objects)
     }
 

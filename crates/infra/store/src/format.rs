@@ -16,6 +16,11 @@ pub enum OpenError {
     /// It was written by a release that this one cannot follow.
     #[error(transparent)]
     Unsupported(#[from] stamp::Unsupported),
+    /// The bucket is another grid's. It lacks the object of this name.
+    #[error(
+        "its bucket belongs to another grid: give each grid its own. If it does hold this grid's jobs, create the empty object {0} in it"
+    )]
+    OtherGrid(String),
     /// The disk or the bucket failed.
     #[error(transparent)]
     Unavailable(#[from] Error),

@@ -27,8 +27,8 @@ use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
-    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, bucket_probe::REACHES_BUCKET,
-    garbage::files_of_result, params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
+    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, backup_needs::relied_on,
+    bucket_probe::REACHES_BUCKET, params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
 };
 
 const COPIES_AT_ONCE: usize = 16;
@@ -93,7 +93,9 @@ impl Bucket {
             BTreeMap::from_iter(runtime.block_on(volume.jobs())?.into_iter().map(|job| (job, Vec::new())));
         states.iter().for_each(|(job, state)| jobs.entry(*job).or_default().push(state));
         for (job, states) in jobs {
-            let relied_on = runtime.block_on(volume.paths_relied_on(job, &states))?;
+            let load = async |key| volume.get(key).await?.gather().await;
+            let relied_on: BTreeSet<_> =
+                runtime.block_on(relied_on(job, states, load))?.into_iter().map(Key::path).collect();
             let list =
                 || runtime.block_on(volume.paths_in(&job.to_string())).map(|listed| &listed | &relied_on);
             let mut unread = list()?;
@@ -117,20 +119,6 @@ impl Bucket {
 }
 
 impl Volume {
-    async fn paths_relied_on(
-        self: &Arc<Self>,
-        job: JobId,
-        states: &[&StorageState],
-    ) -> Result<BTreeSet<ObjectPath>, Error> {
-        let parts = states.iter().flat_map(|state| state.own_input());
-        let mut keys: BTreeSet<_> = parts.map(|part| Kind::Input.key(job, part.hash)).collect();
-        for listing in BTreeSet::from_iter(states.iter().filter_map(|state| state.needed().listing())) {
-            let bytes = self.get(Kind::Result.key(job, listing.hash)).await?.gather().await?;
-            keys.extend(files_of_result(job, listing, &bytes)?.into_keys());
-        }
-        Ok(keys.into_iter().map(Key::path).collect())
-    }
-
     pub async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await?)
     }

@@ -18,9 +18,11 @@
 #![warn(missing_docs)]
 
 mod arriving;
+mod backup_needs;
 mod body;
 mod bucket;
 mod bucket_doubts;
+mod bucket_owner;
 mod bucket_probe;
 mod bucket_replies;
 mod checklist;

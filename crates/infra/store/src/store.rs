@@ -101,6 +101,15 @@ impl Store {
         key: &SecretKey,
         notaries: &[Peer],
     ) -> Result<Self, Error> {
+        Ok(Self::among(notaries, key, Volume::on_disk(dir, checklist)?))
+    }
+
+    /// Like [`on_disks`](Self::on_disks), for a process that only reads, beside the notary that runs in `dir`.
+    pub fn read_only(dir: &Path, key: &SecretKey, notaries: &[Peer]) -> Result<Self, Error> {
+        Ok(Self::among(notaries, key, Volume::read_only(dir)?))
+    }
+
+    fn among(notaries: &[Peer], key: &SecretKey, volume: Volume) -> Self {
         let client =
             Client::new(key, ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..Default::default() });
         let others = notaries.iter().filter(|notary| notary.id != key.id());
@@ -108,7 +117,7 @@ impl Store {
         let peer =
             |(notary, site): (&Peer, _)| PeerStore::new(notary.clone(), client.clone(), site, link.clone());
         let peers = others.zip(OWN_SITE + 1..).map(peer).map(Arc::new).collect();
-        Ok(Self { link, ..Self::new(key.id(), Volume::on_disk(dir, checklist)?, peers) })
+        Self { link, ..Self::new(key.id(), volume, peers) }
     }
 
     /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their

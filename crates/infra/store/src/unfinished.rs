@@ -18,7 +18,10 @@ pub(crate) fn remove_unfinished(store: &Path, checklist: &Checklist) -> io::Resu
         let (name, is_folder) = (entry.file_name(), entry.file_type()?.is_dir());
         let text = name.to_string_lossy();
         if is_folder && is_job_folder(&name) && !text.parse().is_ok_and(is_vouched_for) {
-            remove_unfinished_in(&entry.path())?;
+            // One job's bad folder must not take the others' copies out of service.
+            if let Err(error) = remove_unfinished_in(&entry.path()) {
+                tracing::error!(folder = ?entry.path(), %error, "cannot read a job's folder: check the disk");
+            }
         } else if !is_folder && text.split_once('#').is_some_and(|(file, _)| file == stamp::FILE_NAME) {
             fs::remove_file(entry.path())?;
         }

@@ -29,6 +29,8 @@ const BEGIN: &str = "run `assay cluster begin-backup` first";
 const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
 const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged or missing, keep your earlier backup, and restore the \
      object from it, or delete its job and begin another backup. If you copy the bucket in another way, pass --bucket-is-copied";
+const SHARE_FAILED: &str = "the backup would lack something that the ledger needs. Let the grid settle, and try again. If no notary \
+     has a good copy, keep your earlier backup, and restore the job's files from it, or delete the job and begin another backup";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
@@ -106,24 +108,25 @@ impl BackupHost {
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("this coordinator is being retired, and has nothing to save")?;
 
-        let bucket = match notary
-            .and_then(|it| Some((it.store?, it.dir)))
-            .filter(|_| !self.bucket_is_copied)
-            .zip(asker.as_ref())
-        {
-            Some(((bucket, dir), asker)) => {
-                let mut needs = present_needs(asker).await?;
-                if let Some((copy, _)) = &copy {
-                    needs.extend(assay_coordinator::needs_of_backup(copy)?);
-                }
-                Some(BucketOfNotary { bucket, dir, needs })
+        let on_disks = notary.clone().filter(|it| it.store.is_none());
+        let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
+        let mut needs = Vec::new();
+        if let Some(asker) = asker.as_ref().filter(|_| on_disks.is_some() || bucket.is_some()) {
+            needs = present_needs(asker).await?;
+            if let Some((copy, _)) = &copy {
+                needs.extend(assay_coordinator::needs_of_backup(copy)?);
             }
-            None => None,
-        };
+        }
+        let bucket = bucket.map(|(bucket, dir)| BucketOfNotary { bucket, dir, needs: needs.clone() });
         let file = self.file.clone();
         let save = move || (write(&file, &contents, bucket.as_ref(), &mut watch), watch);
         let (draft, watch) = tokio::task::spawn_blocking(save).await?;
         let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
+        watch.check()?;
+        let share = match on_disks {
+            Some(notary) => notary.store_on_disks(Store::read_only)?.check_share_for_backup(&needs).await,
+            None => Ok(()),
+        };
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
         ensure!(ledger() == copy, overtaken);
@@ -135,7 +138,7 @@ impl BackupHost {
                 "a new format has been activated meanwhile. {AFTER_MIGRATION}"
             );
         }
-        watch.check()?;
+        share.context(SHARE_FAILED)?;
         match draft {
             Some(draft) => keep(draft, &self.file),
             None => Ok(end_archive(io::stdout())?),

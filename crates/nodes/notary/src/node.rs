@@ -10,10 +10,11 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use assay_commitment::SecretKey;
 use assay_https::{Asker, Client, NodeRoutes, Postcard, Server};
 use assay_p2p::Introducer;
 use assay_program::Catalog;
-use assay_protocol::Report;
+use assay_protocol::{Peer, Report};
 use assay_runner::{CLOCK_PATH, Limits, Membership, Runner, RunnerSetup};
 use assay_store::Store;
 use axum::{Router, routing::post};
@@ -256,12 +257,26 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
         let store = Store::in_bucket(bucket, config.key.id()).await?;
         let roster = &config.roster;
+        store.claim_bucket(roster.first_key(), config.first_format).await.context("cannot use the store")?;
         return Ok(store.shared_with(&config.key, &roster.notaries).at_revision(roster.changes.revision));
     }
-    let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.clone()).collect();
-    let dir = config.dir.join("store");
-    Store::on_disks_with_checklist(&dir, Some(&config.dir.join("checklist")), &config.key, &notaries)
-        .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
-        .map(|store| store.at_sites(&config.sites).at_revision(config.roster.changes.revision))
-        .with_context(|| format!("cannot keep the store in {}", dir.display()))
+    let checklist = config.dir.join("checklist");
+    config.store_on_disks(|dir, key, notaries| {
+        Store::on_disks_with_checklist(dir, Some(&checklist), key, notaries)
+    })
+}
+
+impl Config {
+    /// The store on the notaries' disks, placed as these settings say. `open` is one of its constructors.
+    pub fn store_on_disks(
+        &self,
+        open: impl FnOnce(&Path, &SecretKey, &[Peer]) -> Result<Store, assay_store::Error>,
+    ) -> anyhow::Result<Store> {
+        let notaries: Vec<_> = self.roster.notaries.iter().map(|member| member.peer.clone()).collect();
+        let dir = self.dir.join("store");
+        open(&dir, &self.key, &notaries)
+            .map(|store| store.without(&self.roster.changes.draining).with_input_copies(self.input_copies))
+            .map(|store| store.at_sites(&self.sites).at_revision(self.roster.changes.revision))
+            .with_context(|| format!("cannot keep the store in {}", dir.display()))
+    }
 }

@@ -101,12 +101,3 @@ async fn a_dataset_stays_if_the_ledger_goes_back_between_two_questions() {
     cluster.node(0).collect(&*cluster.world).await.unwrap_err();
     assert!(has_all(&cluster, &[part]));
 }
-
-#[tokio::test]
-async fn a_start_deletes_only_the_stores_own_unfinished_files() {
-    let mut cluster = Cluster::of(1);
-    let files = ["FORMAT#1", "sample#1"].map(|name| cluster.dir(0).join(name));
-    files.iter().for_each(|file| fs::write(file, "").unwrap());
-    cluster.start(0);
-    assert_eq!(files.map(|file| file.exists()), [false, true]);
-}

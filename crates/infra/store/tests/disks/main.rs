@@ -2,6 +2,7 @@
 
 mod account;
 mod arriving;
+mod backup;
 mod bucket;
 mod bucket_replies;
 mod checklist;
@@ -13,6 +14,7 @@ mod input;
 mod many;
 mod routes;
 mod sites;
+mod start;
 mod surplus;
 
 use std::fs;

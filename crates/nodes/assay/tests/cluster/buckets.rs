@@ -359,3 +359,28 @@ fn a_server_that_deletes_only_single_objects_keeps_no_note_of_a_finished_upload(
     block_on(async { open(&endpoint).await.save(JOB, Kind::Input, &part).await }).unwrap();
     assert!(!s3.lock().unwrap().objects.keys().any(|name| name.starts_with("uploading/")));
 }
+
+#[test]
+fn a_notary_does_not_start_on_another_grids_bucket() {
+    let (_, endpoint) = serve();
+    let [mut first, mut second] = [(); 2].map(|()| {
+        let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+        incoming::name_bucket(&mut cluster, &endpoint);
+        cluster
+    });
+    first.restart("notary-0").and_then(|()| first.await_trusted()).unwrap();
+    second.restart("notary-0").unwrap();
+    let refuses =
+        || Ok(fs::read_to_string(second.log("notary-0"))?.contains("belongs to another grid").then_some(()));
+    until("the refusal", TIMEOUT, refuses).unwrap();
+}
+
+#[test]
+fn a_bucket_of_release_0_5_is_taken_only_by_a_grid_that_is_as_old() {
+    let (store, grid) = (block_on(open(&serve().1)), SecretKey::from_bytes([2; 32]).id());
+    block_on(store.save(JOB, Kind::Input, &Piece::from_bytes(vec![1]))).unwrap();
+    assert_eq!(
+        [5, 4].map(|first_format| block_on(store.claim_bucket(grid, Some(first_format))).is_ok()),
+        [false, true]
+    );
+}

@@ -31,7 +31,7 @@ pub fn read_all(endpoint: &str) -> std::io::Result<usize> {
 }
 
 /// Stops the only notary and names the bucket in its settings. Returns its folder.
-fn name_bucket(cluster: &mut Cluster, endpoint: &str) -> PathBuf {
+pub fn name_bucket(cluster: &mut Cluster, endpoint: &str) -> PathBuf {
     cluster.kill("notary-0");
     let config = cluster.dir().join("config/notary-0.toml");
     fs::write(&config, fs::read_to_string(&config).unwrap() + &store_settings(endpoint)).unwrap();

@@ -1,0 +1,32 @@
+//! The name of the grid that a bucket belongs to: an empty object `grids/KEY`.
+//!
+//! A grid takes another's jobs for ones that its ledger has forgotten, and advises its operator to delete them.
+
+use assay_commitment::NodeId;
+use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
+use object_store::{ObjectStoreExt, path::Path};
+
+use crate::{OpenError, Store};
+
+const FOLDER: &str = "grids";
+
+impl Store {
+    /// Fails if the bucket is another grid's. One that names no grid is taken to be ours, unless its jobs are in a format from
+    /// before this grid's `first_format`. Call it before [`check_format`](Self::check_format).
+    pub async fn claim_bucket(&self, grid: NodeId, first_format: Option<u32>) -> Result<(), OpenError> {
+        let (ours, names) = (Path::from(format!("{FOLDER}/{grid}")), self.volume.paths_in(FOLDER).await?);
+        if names.contains(&ours) {
+            return Ok(());
+        }
+        let format =
+            stamp::check(self.volume.read_stamp().await?.as_deref(), false)?.unwrap_or(OLDEST_WRITTEN_FORMAT);
+        if !names.is_empty() || first_format > Some(format) && !self.volume.jobs().await?.is_empty() {
+            return Err(OpenError::OtherGrid(ours.to_string()));
+        }
+        // A bucket that is full must still serve. The next start tries again.
+        if let Err(error) = self.volume.objects.put(&ours, "".into()).await {
+            tracing::warn!(%error, "cannot write the grid's name into the bucket");
+        }
+        Ok(())
+    }
+}
