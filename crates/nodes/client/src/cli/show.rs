@@ -330,8 +330,7 @@ fn store_health(
         lines += &format!("Copies of {objects} ({bytes}) are missing. Take no disk away.\n");
     } else if unread_disks > 0 {
         let disks = count(unread_disks, "disk");
-        lines +=
-            &format!("The copies on {disks} are still being read back after a restart. Take no disk away.\n");
+        lines += &format!("The copies on {disks} are still being read back. Take no disk away.\n");
     } else {
         lines += "Not every notary has confirmed its copies. Take no disk away.\n";
     }
