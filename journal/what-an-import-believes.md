@@ -45,7 +45,7 @@ Its other refusals were kept: sites and redirects off the list, changed and forb
 ## What is left
 
 An archive that answers every request for a file with the same page and the status 200, from the listing on, has replaced that file as far as anybody can tell. Reads are then refused as malformed,
-but a pipeline that takes any lines or bytes reads the page. The receipt has its size and checksum. The same holds for a proxy that cuts a reply with no length twice at one place, and marks that as its end.
+but a pipeline that takes any lines or bytes reads the page. The receipt has its size and checksum. The same holds for a proxy that cuts a reply with no length, and marks the cut as its end.
 
 ## A wrong guess
 

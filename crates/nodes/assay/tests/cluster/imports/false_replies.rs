@@ -70,6 +70,11 @@ fn a_file_must_end_where_it_was_said_to() {
         let words = if records == 1 { "did not send the range" } else { "sends more than" };
         assert!(said.contains(words), "{said}");
     }
+    site.set(|request, reply| {
+        let (records, end) = if request.is_head { (1, BodyEnd::Length) } else { (2, BodyEnd::LastChunk) };
+        *reply = Reply { body: ">no version\nACGT\n".repeat(records).into(), end, ..Reply::empty(200) };
+    });
+    assert!(refusal(&cluster, &[&site.urls()[1]]).contains("sends more than"));
 }
 
 #[test]

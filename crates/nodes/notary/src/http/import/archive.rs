@@ -79,18 +79,19 @@ impl Archives {
 impl ArchivedFile {
     /// Its size and version just now, as far as its server tells them.
     pub async fn look_up(&self) -> Result<(Option<u64>, FileVersion), SourceFailure> {
-        match self.send(Method::HEAD, None).await.map(|response| describe(&response)) {
+        let said_bytes = match self.send(Method::HEAD, None).await.map(|response| describe(&response)) {
             Ok((Some(bytes @ 1..), version)) if version.is_known() => return Ok((Some(bytes), version)),
+            Ok((Some(bytes @ 1..), _)) => Some(bytes),
             Err(busy @ SourceFailure::Busy { .. }) => return Err(busy),
             // A store's signature covers the method too, some servers know no HEAD, and some give it a length of zero.
-            _ => {}
-        }
+            _ => None,
+        };
         let mut found = describe(&self.send(Method::GET, Some(0..1)).await?);
         if found.0 == Some(1) {
             // Some servers send a range as if it were the whole file.
             found = describe(&self.send(Method::GET, None).await?);
         }
-        if found.0 == Some(0) { Err(SourceFailure::Empty) } else { Ok(found) }
+        if found.0 == Some(0) { Err(SourceFailure::Empty) } else { Ok((found.0.or(said_bytes), found.1)) }
     }
 
     /// Whether an answer to HEAD shows this very version.
