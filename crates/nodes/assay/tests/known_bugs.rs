@@ -12,6 +12,9 @@ mod skip;
 
 use std::io::{self, Write};
 
+/// Only a script that hangs gets this far, even on two cores.
+const SECONDS_MAX: &str = "1500";
+
 /// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
 #[allow(dead_code, reason = "at times no open bug has a script")]
 fn expect_failure(script: &str, symptom: &str) {
@@ -20,7 +23,7 @@ fn expect_failure(script: &str, symptom: &str) {
 
 /// With no `symptom`, the bug is mended, and must not show. The script's name may be followed by its flags.
 fn play(script: &str, symptom: Option<&str>) {
-    let Some(played) = script::run(script) else { return };
+    let Some(played) = script::run(script, SECONDS_MAX) else { return };
     let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
     let verdict = said.lines().last().and_then(|line| line.split_once(": "));
     let line = match (played.status.code(), verdict) {

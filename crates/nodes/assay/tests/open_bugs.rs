@@ -15,6 +15,8 @@ use std::{
     io::{self, Write},
 };
 
+/// A job that crawls, and never quite stops, could keep its script for a quarter of an hour.
+const SECONDS_MAX: &str = "360";
 /// What Python and the program's parser say of a script that is wrong, whatever the timing.
 const SIGNS_OF_ROT: [&str; 6] = [
     "SyntaxError",
@@ -27,14 +29,15 @@ const SIGNS_OF_ROT: [&str; 6] = [
 
 /// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
 fn expect_failure(name: &str, symptom: &str) {
-    let Some(played) = script::run(name) else { return };
+    let Some(played) = script::run(name, SECONDS_MAX) else { return };
     let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
     let verdict = |mark| said.rsplit_once(mark).map(|(_, verdict)| verdict.trim());
     let has_rotted = SIGNS_OF_ROT.iter().any(|sign| said.contains(sign) || errors.contains(sign));
     let (outcome, verdict) = match played.status.code() {
         Some(0) => ("NOT SHOWN", verdict("HELD: ")),
         Some(1) => ("EXPECTED FAILURE", verdict("BUG: ").filter(|it| it.contains(symptom))),
-        _ => ("NOT REACHED", verdict("SET-UP FAILED: ").filter(|_| !has_rotted)),
+        None => ("NOT REACHED", Some("it was stopped before its verdict")),
+        Some(_) => ("NOT REACHED", verdict("SET-UP FAILED: ").filter(|_| !has_rotted)),
     };
     let Some(verdict) = verdict else {
         panic!("{name} did not end as expected ({}):\n{said}\n{errors}", played.status)
@@ -133,4 +136,9 @@ fn upgraded_upload_deadlocks_job() {
 #[test]
 fn upgraded_job_fails_for_filled_disk() {
     expect_failure_after_upgrade("upgraded-job-fails-for-filled-disk", "filled the disk");
+}
+
+#[test]
+fn withheld_seals_stop_job_in_passes() {
+    expect_failure("withheld-seals-stop-job-in-passes", "no task has run");
 }

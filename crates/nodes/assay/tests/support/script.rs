@@ -4,11 +4,9 @@ use std::process::{Command, Output};
 
 const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known-bugs");
 const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -q overlay /proc/filesystems && losetup --find";
-/// Only a script that hangs gets this far, even on two cores.
-const SECONDS_MAX: &str = "1500";
 
 /// The script's name may be followed by its flags. It is `None` if this machine cannot run it.
-pub fn run(script: &str) -> Option<Output> {
+pub fn run(script: &str, seconds_max: &str) -> Option<Output> {
     let probe = Command::new("unshare").args(["-nmpf", "--mount-proc", "sh", "-c", PROBE]).output();
     if !probe.is_ok_and(|probe| probe.status.success()) {
         crate::skip::skip("root, network namespaces, overlayfs, loop devices, iproute2 and nftables");
@@ -16,7 +14,7 @@ pub fn run(script: &str) -> Option<Output> {
     }
     let mut words = script.split(' ');
     let played = Command::new("timeout")
-        .args(["--signal=KILL", SECONDS_MAX, &format!("{SCRIPTS}/{}", words.next().unwrap())])
+        .args(["--signal=KILL", seconds_max, &format!("{SCRIPTS}/{}", words.next().unwrap())])
         .args(words)
         .env("ASSAY", env!("CARGO_BIN_EXE_assay"))
         .env("PYTHONDONTWRITEBYTECODE", "1")
