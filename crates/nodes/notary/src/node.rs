@@ -63,8 +63,11 @@ impl NotaryNode {
         }
         store.check_format().await.context("cannot use the store")?;
         // A new store is stamped with an earlier format, in which it could not be backed up.
-        if let Some(first) = config.first_format.filter(|&first| first > store.format()) {
-            store.migrate(first).await.context("cannot use the store")?;
+        if let Some(first) = config.first_format.filter(|&first| first > store.format())
+            && let Err(error) = store.migrate(first).await
+        {
+            // A notary whose store is full must still start. It tries again once it runs.
+            tracing::warn!(%error, "cannot stamp the new store yet");
         }
         let taken_in = incoming::take_in(&store, &config).await?;
         let mut services = JoinSet::new();
