@@ -447,11 +447,12 @@ fn overtaken(key: &str, job: JobId) -> String {
 
 fn check_versions_known(found: &Measured, key: &str, job: JobId) -> anyhow::Result<()> {
     let Some(file) = found.files.iter().find(|file| !file.version.is_known()) else { return Ok(()) };
-    bail!(
+    let message = format!(
         "the key \"{key}\" already made job {job}, and the server of {} does not say whether that file has changed since. \
-         Follow that job with: assay job wait {job}. To read the file again, choose another key",
+         Follow that job with: assay job wait {job}. To read the file again, choose another key, or delete that job",
         shown_name(&file.url)
-    )
+    );
+    Err(Error::from(Cause::Conflict.because(message)).into())
 }
 
 pub(crate) fn is_conflict(error: &anyhow::Error) -> bool {

@@ -5,6 +5,7 @@ mod false_replies;
 mod replies;
 mod results;
 mod resuming;
+mod sheets;
 
 use std::{
     collections::BTreeMap,

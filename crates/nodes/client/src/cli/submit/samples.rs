@@ -37,6 +37,11 @@ use crate::{
 
 const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
 
+/// A sample's key is in use, and the grid cannot tell that this is the same request. That must not hold up the other samples.
+#[derive(Debug, thiserror::Error)]
+#[error("it was submitted before")]
+struct SubmittedBefore;
+
 #[derive(Serialize)]
 struct SampleJob<'a, T> {
     sample: &'a str,
@@ -57,10 +62,16 @@ impl Submit {
         let names =
             sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
         let inputs = self.check_files(&sheet, grid).await.with_context(|| path.display().to_string())?;
-        let mut jobs = Vec::new();
+        let (mut jobs, mut doubted) = (Vec::new(), Vec::new());
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload = self.count_sample(grid, catalog, &name, files, input.has_pipes()).await;
-            let (client, id, is_earlier) = upload.with_context(|| format!("sample {sample}"))?;
+            let upload = self.count_sample(grid, catalog, &name, files, &input).await;
+            let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
+                Err(refusal) if refusal.is::<SubmittedBefore>() => {
+                    doubted.push(format!("{refusal:#}"));
+                    continue;
+                }
+                upload => upload?,
+            };
             let failure = if is_earlier { client.status(id).await?.failure } else { None };
             match failure {
                 Some(why) => eprintln!(
@@ -79,7 +90,15 @@ impl Submit {
             let row = |&(sample, id)| SampleJob { sample, job: Acknowledged { id } };
             output.print(&Vec::from_iter(jobs.iter().map(row)), "")?;
         }
-        if self.wait { wait_for_all(grid, &jobs, output).await } else { Ok(()) }
+        doubted.iter().for_each(|refusal| eprintln!("{refusal}"));
+        if self.wait {
+            wait_for_all(grid, &jobs, output).await?;
+        }
+        ensure!(
+            doubted.is_empty(),
+            "the samples above may have changed since they were submitted. Every other has its job"
+        );
+        Ok(())
     }
 
     /// Refuses, before anything is uploaded, what would stop a later sample or spoil a comparison. Returns each sample's input.
@@ -121,14 +140,14 @@ impl Submit {
     }
 
     /// A sample has a second key, with its files' whole paths in their order. Release 0.5.0 used only that one. It also serves a
-    /// sample whose first key is taken by other reads of the same names and sizes.
+    /// sample whose first key is taken by other local files of the same names and sizes.
     async fn count_sample(
         &self,
         grid: &GridArgs,
         catalog: &dyn Catalog,
         name: &str,
         rows: &[PathBuf],
-        has_pipes: bool,
+        input: &InputSource,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
         let upload = async |files: &[PathBuf], key: Hash| {
@@ -144,15 +163,18 @@ impl Submit {
         for files in [rows, &sorted] {
             match client.key_use(&by_paths(files).to_string()).await {
                 Ok(None) => {}
-                Ok(Some(_)) | Err(Error::Refused(_)) => return upload(files, by_paths(files)).await,
+                Ok(Some(_)) => return upload(files, by_paths(files)).await.map_err(under_used_key),
+                Err(Error::Refused(_)) => return upload(files, by_paths(files)).await,
                 Err(error) => return Err(error.into()),
             }
         }
         let files: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
         let key = Hash::of_value("assay sample in any folder", &(&self.key, name, files, planner.params));
         let is_used = client.key_use(&key.to_string()).await?.is_some();
+        let has_only_files = matches!(input, InputSource::Files(_)) && !input.has_pipes();
         match upload(&sorted, key).await {
-            Err(refusal) if is_used && is_conflict(&refusal) && !has_pipes => {
+            Err(refusal) if is_used && !has_only_files => Err(under_used_key(refusal)),
+            Err(refusal) if is_used && is_conflict(&refusal) => {
                 eprintln!(
                     "warning: a job called {name} has other reads or options, so this is a second of that name."
                 );
@@ -161,6 +183,10 @@ impl Submit {
             outcome => outcome,
         }
     }
+}
+
+fn under_used_key(error: anyhow::Error) -> anyhow::Error {
+    if is_conflict(&error) { error.context(SubmittedBefore) } else { error }
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

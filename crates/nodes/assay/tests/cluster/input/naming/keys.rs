@@ -103,7 +103,7 @@ fn a_sample_finds_the_job_of_the_key_that_release_0_5_0_gave_it() {
         (path.display().to_string(), Some(path.metadata().unwrap().len()))
     };
     let files = Vec::from(["b.fq", "a.fq"].map(describe));
-    let request = (None::<String>, "ann", files, assay_tidewater::Params::default(), "[None, None, None]");
+    let request = (None::<String>, "ann", files, (31u32, 2u64), "[None, None, None]");
     let job =
         scene.job(&format!("--key {} --name ann b.fq a.fq", Hash::of_value("assay sample", &request))).id;
     scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\n");
