@@ -39,3 +39,6 @@ A panic in the ledger would stop every coordinator at every start. The fuzz targ
 `no_extreme_number_or_late_command_breaks_a_ledger_of_any_format` runs it without a fuzzer.
 
 Sizes already saturate, and so end in a refusal for room or quota. Sums of points did not. They come with a finalization, which cannot be refused, so they now wrap explicitly, as release builds always did.
+
+The search found one overflow, in try 189,899: a grant for an output of exabytes, on disks of petabytes. It now saturates (`the_largest_output_on_the_largest_disk_overflows_no_grant`). A notary asks only for what it has proven, so no real log has that.
+Our first seed also panicked, with a job that waited for room in format 2. No leader can log that, since it migrates first, and so the target does the same.

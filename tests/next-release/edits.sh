@@ -73,6 +73,10 @@ impl Keys {
         self.jobs.get(&self.as_stored(key))
     }
 
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
     pub fn contains_key(&self, key: &Key) -> bool {
         self.get(key).is_some()
     }
@@ -112,11 +116,11 @@ append infra/store/src/packs.rs <<'RUST'
 /// Set once format 6 is active. From then on, a pack is migrated before each use.
 pub(crate) static IS_V6: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
 
-fn migrated(mut pack: Pack) -> Result<Pack, Error> {
+fn migrated<T>((mut pack, next_scan): (Pack, T)) -> Result<(Pack, T), Error> {
     if IS_V6.load(std::sync::atomic::Ordering::Relaxed) {
         pack.migrate()?;
     }
-    Ok(pack)
+    Ok((pack, next_scan))
 }
 RUST
 edit infra/store/src/pack.rs 's/let path = .*join\(FILE_NAME\);/& let path = as_it_is_named(path)?;/'

@@ -63,6 +63,9 @@ impl Ledger {
     fn assert_keys_name_their_jobs(&self) {
         let of_jobs = self.jobs().filter(|job| !job.is_deleted).map(|job| (&job.owner, &job.key, job.id));
         let all = BTreeSet::from_iter(of_jobs.chain(self.uploads().map(|it| (&it.owner, &it.key, it.job))));
-        assert!(self.keys.iter().map(|((owner, key), &id)| (owner, key, id)).eq(all));
+        assert_eq!(self.keys.len(), all.len());
+        assert!(
+            all.into_iter().all(|(owner, key, id)| self.keys.get(&(owner.clone(), key.clone())) == Some(&id))
+        );
     }
 }

@@ -172,7 +172,7 @@ impl Ledger {
                 return false;
             }
             // Two jobs that grew a task at a time would each get half of the room, where one could have ended.
-            more += self.jobs[&id].projected_bytes(want).min(most_on_a_guess(spare));
+            more = more.saturating_add(self.jobs[&id].projected_bytes(want).min(most_on_a_guess(spare)));
         }
         if more > 0 {
             let grow = |it: &mut Dataset| it.grant = Footprint::new(0, it.grant.other.saturating_add(more));

@@ -210,3 +210,14 @@ fn a_disk_that_another_program_fills_stops_new_grants_and_fails_no_job() {
     grid.measure(DISK_BYTES);
     assert_eq!(grid.wait_of(1), None);
 }
+
+#[test]
+fn the_largest_output_on_the_largest_disk_overflows_no_grant() {
+    let mut grid = Grid::new();
+    grid.measure(u64::MAX);
+    grid.pipeline.stages[0].tasks = 3;
+    grid.pipeline.stages[0].extras = vec![Extra::File("{}".into())];
+    grid.acknowledge(1, 1, 0);
+    assert!(grid.grow(1, u64::MAX / MB));
+    grid.ledger.assert_invariants();
+}
