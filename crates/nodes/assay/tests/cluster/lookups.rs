@@ -247,6 +247,8 @@ fn every_public_download_resumes_at_any_offset() {
         }
         let (status, _, body) = study.get(route, &[("range", "bytes=7-"), ("if-range", "\"older\"")]);
         assert!(status == 200 && body == whole);
+        let (status, _, body) = study.get(route, &[("range", &format!("bytes=-{}", total + 1))]);
+        assert!(status == 206 && body == whole);
         let (status, headers, _) = study.get(route, &[("range", &format!("bytes={total}-"))]);
         assert!(status == 416 && headers["content-range"] == format!("bytes */{total}"));
 

@@ -8,7 +8,7 @@ use axum::{
     http::{HeaderMap, HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use http_range_header::parse_range_header;
+use http_range_header::{StartPosition, parse_range_header};
 
 /// The part of a download that a request is to get.
 pub(super) struct Portion {
@@ -32,7 +32,10 @@ impl Portion {
             return whole;
         }
         let asked = request.get(header::RANGE).and_then(|text| parse_range_header(text.to_str().ok()?).ok());
-        let Some(asked) = asked.filter(|asked| asked.ranges.len() == 1) else { return whole };
+        let Some(mut asked) = asked.filter(|asked| asked.ranges.len() == 1) else { return whole };
+        if let StartPosition::FromLast(bytes) = &mut asked.ranges[0].start {
+            *bytes = total_bytes.min(*bytes);
+        }
         match asked.validate(total_bytes).as_deref() {
             Ok([range]) if *range.start() < total_bytes => {
                 Self { bytes: *range.start()..range.end() + 1, status: StatusCode::PARTIAL_CONTENT, ..whole }
