@@ -30,3 +30,15 @@ Only the last was built.
 | **A slice that is in doubt has its machine read the file from the start, up to the first telling letter** | If the file is in doubt, so is the slice with its best letter. Machines need not talk, and ordinary files are read once. |
 
 The option is one of the job's parameters, so sources and notaries get it with the job, and the receipt has it. It applies to all of a job's files.
+
+## What the first version got wrong
+
+An independent check attacked it before its release, and found three wrong answers.
+
+| | Now |
+|---|---|
+| A client or notary of 0.5.0 ignored the new field, and masked nothing. | A Phred+64 job's `min_quality` is written 31 higher, beside `min_quality_in_phred_64`. The old release then masks the same letters, or refuses the file. A new version of the program would have kept old workers from such jobs, and a field that they cannot parse would have had them reject sound input. |
+| A dataset that was masked as one encoding was counted as the other. | Its packing has the encoding, and the job is refused. |
+| BAM, whose qualities are numbers, lost 31 of each. | Its letters are written in the job's encoding. 0.5.0 cannot do that, so it must not read BAM for such a job. |
+
+Their tests are `a_release_that_knows_only_phred_33_is_given_the_same_threshold`, `parts_serve_only_the_encoding_that_they_were_masked_in` and `bam_is_masked_on_either_strand_and_a_read_without_qualities_is_kept`.

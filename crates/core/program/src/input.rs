@@ -18,7 +18,10 @@ use self::local::FileVersion;
 pub use self::{local::FileIdentity, name::shown_name, saved_text::read_saved_text};
 use crate::{
     Sha256,
-    text::decode::{Compression, MAGIC_BYTES_MAX},
+    text::{
+        BamQualities,
+        decode::{Compression, MAGIC_BYTES_MAX},
+    },
 };
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
@@ -35,7 +38,7 @@ pub struct InputFile {
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
     pub(crate) wants_checksum: bool,
-    pub(crate) default_quality: u8,
+    pub(crate) bam_qualities: BamQualities,
     /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
     pub(crate) has_writer: bool,
     /// Whether it is the parts of a dataset end to end, whose records have been unpacked and checked already.
@@ -66,7 +69,7 @@ impl InputFile {
             on_warning,
             on_progress,
             wants_checksum: false,
-            default_quality: 1,
+            bam_qualities: BamQualities::SAMTOOLS,
             has_writer: false,
             is_cut: false,
         }
@@ -144,9 +147,9 @@ impl InputFile {
         Self { wants_checksum, ..self }
     }
 
-    /// Sets the quality of the bases of a read in BAM that has none. It is otherwise 1, as for `samtools fastq`.
-    pub fn with_default_quality(self, default_quality: u8) -> Self {
-        Self { default_quality, ..self }
+    /// Sets how the qualities of BAM become letters.
+    pub fn with_bam_qualities(self, bam_qualities: BamQualities) -> Self {
+        Self { bam_qualities, ..self }
     }
 
     /// Its size, unless it is a pipe.

@@ -22,7 +22,7 @@ use std::io::{self, BufRead};
 use memchr::{memchr, memchr3};
 
 use self::blanks::{HeldBlanks, is_blank};
-pub use self::contents::InputContents;
+pub use self::{bam::BamQualities, contents::InputContents};
 use crate::{CutError, InputSummary};
 
 /// Editors on Windows begin a file with it, and `cat` then leaves it between records.

@@ -12,11 +12,11 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use assay_api::{RECEIPT_FILE, RemainingRisk, numeric_params};
+use assay_api::{RECEIPT_FILE, RemainingRisk};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
 use assay_program::InputSummary;
-use assay_tidewater::{Machine, MergeRule};
+use assay_tidewater::{Machine, MergeRule, Params};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -184,7 +184,7 @@ impl MergeInput {
             signed => signed?,
         };
         let receipt = signed.receipt;
-        let min_quality = numeric_params(&receipt.program).get("min_quality").copied().unwrap_or(0);
+        let min_quality = Params::from_json(&receipt.program.params)?.min_quality.into();
         let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key };
         let ancestry = Ancestry {
             risk: Some(receipt.shown_risk()),

@@ -2,15 +2,20 @@
 
 use assay_dataflow::ProgramRef;
 
-use crate::{NAME, ONE_K_VERSION, Params, VERSION};
+use crate::{
+    NAME, ONE_K_VERSION, Params, VERSION,
+    params::{PHRED_33, PHRED_64},
+};
 
 /// Everything but the files and the sizes of parts that decides what a job's parts hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Packing {
     /// The lengths of k-mer that can be counted from them.
     pub packed_for: PackedFor,
-    /// Bases of a lower quality were left out.
+    /// Bases of a lower quality were left out. It is on the scale of Phred+33, whatever the files had.
     pub min_quality: u8,
+    /// Whether FASTQ was taken for Phred+64.
+    pub is_phred_64: bool,
 }
 
 /// The lengths of k-mer that can be counted from some parts.
@@ -47,6 +52,12 @@ pub enum WrongPacking {
         /// The job's.
         wanted: u8,
     },
+    /// Their qualities were read in the other encoding, which has this offset.
+    #[error(
+        "these reads were masked as Phred+{0}, and their qualities were not kept; give --quality-offset {0}, or upload the \
+         files again"
+    )]
+    QualityOffset(u8),
 }
 
 impl Packing {
@@ -58,7 +69,8 @@ impl Packing {
             (NAME, ONE_K_VERSION) => PackedFor::OneK(params.k),
             _ => return None,
         };
-        Some(Self { packed_for, min_quality: params.min_quality })
+        let is_phred_64 = params.quality_offset == Some(PHRED_64);
+        Some(Self { packed_for, min_quality: params.min_quality_in_phred_33(), is_phred_64 })
     }
 
     /// Checks that counting such parts with `params` gives the result of the original files.
@@ -68,8 +80,13 @@ impl Packing {
         {
             return Err(WrongPacking::K { stored, wanted: params.k });
         }
-        if self.min_quality != params.min_quality {
-            return Err(WrongPacking::MinQuality { stored: self.min_quality, wanted: params.min_quality });
+        let offset = if self.is_phred_64 { PHRED_64 } else { PHRED_33 };
+        let stored = self.min_quality + PHRED_33 - offset;
+        if stored != params.min_quality {
+            return Err(WrongPacking::MinQuality { stored, wanted: params.min_quality });
+        }
+        if offset != params.quality_offset.unwrap_or(PHRED_33) {
+            return Err(WrongPacking::QualityOffset(offset));
         }
         Ok(())
     }

@@ -30,6 +30,16 @@ pub struct Params {
     pub quality_offset: Option<u8>,
 }
 
+/// Parameters as a pipeline has them. Release 0.5.0 ignores fields that it does not know, and reads all letters as Phred+33. So
+/// `min_quality` is always on that scale, and such a client or notary masks the same letters.
+#[derive(Serialize, Deserialize)]
+struct InPipeline {
+    #[serde(flatten)]
+    params: Params,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_quality_in_phred_64: Option<u8>,
+}
+
 fn is_zero(number: &u8) -> bool {
     *number == 0
 }
@@ -49,6 +59,9 @@ pub enum BadParams {
     /// No encoding of qualities has this offset.
     #[error("quality-offset must be 33 or 64, not {0}")]
     QualityOffset(u8),
+    /// Phred+64 has no letter for the least quality.
+    #[error("with quality-offset 64, min-quality must be at most 62")]
+    BeyondPhred64,
     /// The JSON is malformed, or lacks a field.
     #[error("unreadable parameters: {0}")]
     Unreadable(String),
@@ -83,7 +96,10 @@ impl Params {
     /// The same, with the encoding of qualities stated, or else left to be judged from each file.
     pub fn with_quality_offset(self, quality_offset: Option<u8>) -> Result<Self, BadParams> {
         match quality_offset {
-            None | Some(PHRED_33 | PHRED_64) => Ok(Self { quality_offset, ..self }),
+            Some(PHRED_64) if self.min_quality > b'~' - PHRED_64 => Err(BadParams::BeyondPhred64),
+            None | Some(PHRED_33 | PHRED_64) => {
+                Ok(Self { quality_offset: quality_offset.filter(|_| self.min_quality > 0), ..self })
+            }
             Some(other) => Err(BadParams::QualityOffset(other)),
         }
     }
@@ -93,17 +109,31 @@ impl Params {
         Self { min_quality: 0, quality_offset: None, ..self }
     }
 
+    /// The least quality that is kept, if every letter is read as Phred+33.
+    pub(crate) fn min_quality_in_phred_33(self) -> u8 {
+        self.min_quality + self.quality_offset.unwrap_or(PHRED_33) - PHRED_33
+    }
+
     /// Reads them from a JSON object: a pipeline's `params`, or a result's summary.
     pub fn from_json(text: &str) -> Result<Self, BadParams> {
-        let read: Self =
+        let InPipeline { params: read, min_quality_in_phred_64 } =
             serde_json::from_str(text).map_err(|cause| BadParams::Unreadable(cause.to_string()))?;
-        Self::new(read.k, read.min_count)?
-            .with_min_quality(read.min_quality)?
-            .with_quality_offset(read.quality_offset)
+        let unmasked = Self::new(read.k, read.min_count)?;
+        match min_quality_in_phred_64 {
+            Some(quality) => unmasked.with_min_quality(quality)?.with_quality_offset(Some(PHRED_64)),
+            None => unmasked.with_min_quality(read.min_quality)?.with_quality_offset(read.quality_offset),
+        }
     }
 
     pub(crate) fn program(self) -> ProgramRef {
-        let params = serde_json::to_string(&self).expect("numbers always serialize");
+        let written = match self.quality_offset {
+            Some(PHRED_64) => InPipeline {
+                params: Self { min_quality: self.min_quality_in_phred_33(), quality_offset: None, ..self },
+                min_quality_in_phred_64: Some(self.min_quality),
+            },
+            _ => InPipeline { params: self, min_quality_in_phred_64: None },
+        };
+        let params = serde_json::to_string(&written).expect("numbers always serialize");
         ProgramRef { name: NAME.into(), version: VERSION, params, attachments: Vec::new(), seals: Vec::new() }
     }
 }

@@ -26,9 +26,23 @@ const NO_QUALITY: u8 = 0xff;
 /// Reads that have no name are not the same read. samtools takes them to be, and drops all but the first.
 const NO_NAME: &[u8] = b"*";
 
+/// How BAM's qualities, which are numbers, become the letters of FASTQ.
+#[derive(Clone, Copy)]
+pub struct BamQualities {
+    /// The letter for quality 0.
+    pub offset: u8,
+    /// The quality of the bases of a read that has none.
+    pub default: u8,
+}
+
+impl BamQualities {
+    /// As `samtools fastq` writes them.
+    pub const SAMTOOLS: Self = Self { offset: b'!', default: 1 };
+}
+
 pub struct Fastq {
     bam: Text,
-    default_quality: u8,
+    letters: BamQualities,
     record: Vec<u8>,
     /// The name of the latest records, and the best of them of each kind, in the order in which they are given.
     name: Vec<u8>,
@@ -53,9 +67,9 @@ struct Record<'a> {
 
 impl Fastq {
     /// `bam` is inflated, and its magic number has been read.
-    pub fn new(bam: Text, default_quality: u8) -> io::Result<Self> {
+    pub fn new(bam: Text, letters: BamQualities) -> io::Result<Self> {
         let (record, name, kept, text) = Default::default();
-        let mut this = Self { bam, default_quality, record, name, kept, text };
+        let mut this = Self { bam, letters, record, name, kept, text };
         let header_bytes = this.number()?;
         this.skip(header_bytes)?;
         for _reference in 0..this.number()? {
@@ -97,7 +111,7 @@ impl Fastq {
         if kept.fastq.is_empty() || has_qualities && !kept.has_qualities {
             kept.fastq.clear();
             kept.has_qualities = has_qualities;
-            record.write_fastq(self.default_quality, &mut kept.fastq);
+            record.write_fastq(self.letters, &mut kept.fastq);
         }
         Ok(())
     }
@@ -141,7 +155,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    fn write_fastq(&self, default_quality: u8, text: &mut Vec<u8>) {
+    fn write_fastq(&self, BamQualities { offset, default }: BamQualities, text: &mut Vec<u8>) {
         let (is_reversed, length) = (self.flags & IS_REVERSED != 0, self.qualities.len());
         let letters = if is_reversed { COMPLEMENTS } else { BASES };
         let mate = if self.flags & IS_PAIRED == 0 { "" } else { ["/1", "/2", ""][self.kind()] };
@@ -151,8 +165,9 @@ impl<'a> Record<'a> {
         text.extend(self.packed_bases.iter().flat_map(unpack));
         text.truncate(start + length);
         text.extend(b"\n+\n");
-        let printable =
-            |&quality: &u8| b'!' + if quality == NO_QUALITY { default_quality } else { quality.min(93) };
+        let printable = |&quality: &u8| {
+            offset + (b'~' - offset).min(if quality == NO_QUALITY { default } else { quality })
+        };
         text.extend(self.qualities.iter().map(printable));
         if is_reversed {
             text[start..start + length].reverse();

@@ -59,7 +59,7 @@ pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Res
     let (mut text, mut head) = (decode(raw, End::OfFile)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
     if head == bam::MAGIC {
-        return Ok(verbatim(bam::Fastq::new(text, file.default_quality)?));
+        return Ok(verbatim(bam::Fastq::new(text, file.bam_qualities)?));
     }
     text.by_ref().take((TAR_MAGIC_AT.end - head.len()) as u64).read_to_end(&mut head)?;
     if head.get(TAR_MAGIC_AT).is_some_and(|magic| TAR_MAGIC.contains(&magic)) {

@@ -4,14 +4,17 @@ use std::{collections::BTreeMap, ptr};
 
 use assay_program::{
     CutError, CutOptions, Emit, InputFile, InputSummary, cut_in_parallel,
-    text::{InputContents, Line, Records, StopReading, read_records},
+    text::{BamQualities, InputContents, Line, Records, StopReading, read_records},
 };
 
 use super::{
     part::{LetterCounts, Packer},
     quality::{self, FileQualities},
 };
-use crate::{Packing, Params, params::QUALITY_MAX};
+use crate::{
+    Packing, Params,
+    params::{PHRED_33, QUALITY_MAX},
+};
 
 /// Packs the files' reads into parts.
 pub fn cut(
@@ -22,7 +25,8 @@ pub fn cut(
     emit: &Emit,
 ) -> Result<Vec<InputSummary>, CutError> {
     // A base that has no quality is never masked, in BAM as in FASTA.
-    let files = Vec::from_iter(files.iter().map(|file| file.clone().with_default_quality(QUALITY_MAX)));
+    let bam = BamQualities { offset: params.quality_offset.unwrap_or(PHRED_33), default: QUALITY_MAX };
+    let files = Vec::from_iter(files.iter().map(|file| file.clone().with_bam_qualities(bam)));
     // Two files may have one name.
     let address = |file: &InputFile| ptr::from_ref(file).addr();
     let qualities = BTreeMap::from_iter(files.iter().map(|file| (address(file), FileQualities::default())));

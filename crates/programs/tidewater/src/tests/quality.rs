@@ -58,7 +58,9 @@ fn bam_is_masked_on_either_strand_and_a_read_without_qualities_is_kept() {
     let bam = run(&folder, "samtools view -b sam");
     let forward = [&READ[..16], &READ[17..]];
     let masked = [forward.join("N"), [forward[1], forward[0]].map(naive::mirror).join("N"), READ.into()];
-    assert_eq!(cut(&bam, params(20), 1000), cut(&fasta(&masked), params(20), 1000));
+    for params in [params(20), params(20).with_quality_offset(Some(64)).unwrap()] {
+        assert_eq!(cut(&bam, params, 1000), cut(&fasta(&masked), params, 1000));
+    }
 }
 
 #[test]
@@ -143,9 +145,28 @@ fn a_stated_encoding_is_masked_by_its_own_scale() {
     let text = format!("@r\n{READ}\n+\n{}I{}\n", "h".repeat(16), "T".repeat(23)).into_bytes();
     let (whole, masked) = (fasta(&[READ.into()]), fasta(&[[&READ[..16], &READ[17..]].join("N")]));
     for (offset, quality, same) in [(64, 20, &masked), (64, 9, &whole), (33, 20, &whole), (33, 41, &masked)] {
-        assert_eq!(cut(&text, stated(offset, quality), 1000), cut(same, params(quality), 1000));
+        assert_eq!(cut(&text, stated(offset, quality), 1000), cut(same, stated(offset, quality), 1000));
     }
     let modern = [file(&runs_of(&[("#I", 1)]))];
     let refusal = cutter(VERSION, stated(64, 20)).cut(&modern, &CutOptions::new(1000), &|_, _| Ok(()));
     assert!(refusal.unwrap_err().to_string().contains("that Phred+64 cannot have"));
+}
+
+#[test]
+fn parts_serve_only_the_encoding_that_they_were_masked_in() {
+    let [modern, old] = [33, 64].map(|offset| params(20).with_quality_offset(Some(offset)).unwrap());
+    let serves = |stored: Params, wanted| Packing::of(&stored.program()).unwrap().serves(&wanted);
+    assert_eq!([serves(old, old), serves(modern, params(20))], [Ok(()), Ok(())]);
+    assert_eq!(serves(modern, old), Err(WrongPacking::QualityOffset(33)));
+    assert_eq!(serves(old, params(20)), Err(WrongPacking::QualityOffset(64)));
+}
+
+#[test]
+fn a_release_that_knows_only_phred_33_is_given_the_same_threshold() {
+    let old = params(20).with_quality_offset(Some(64)).unwrap();
+    assert_eq!(
+        old.program().params,
+        r#"{"k":15,"min_count":1,"min_quality":51,"min_quality_in_phred_64":20}"#
+    );
+    assert_eq!(Params::from_json(&old.program().params), Ok(old));
 }
