@@ -255,6 +255,7 @@ mod tests {
     use axum::{Router, extract::Path, response::Redirect, routing::get};
 
     use super::*;
+    use crate::http::import::{ImportOrigins, task::source_problem};
 
     /// Serves `routes`, and allows what is under `/reads/`, whose URL it returns.
     async fn archive(routes: Router) -> (String, Arc<Archives>) {
@@ -304,6 +305,22 @@ mod tests {
         let routes = Router::new().route("/reads/file", get((tag, "ACGT")).head(with_no_length));
         let (base, archives) = archive(routes).await;
         assert_eq!(find(&archives, &format!("{base}file")).await.unwrap().1.bytes, Some(4));
+    }
+
+    #[tokio::test]
+    async fn a_server_that_refuses_head_and_sends_a_files_start_is_not_taken_to_be_down() {
+        let file = get(([(header::ETAG, "1")], "ACGT")).head(StatusCode::FORBIDDEN);
+        let routes =
+            Router::new().route("/reads/file", file).route("/reads/down", get(StatusCode::BAD_GATEWAY));
+        let (base, archives) = archive(routes).await;
+        let listed = find(&archives, &format!("{base}file")).await.unwrap().1;
+        let origins = ImportOrigins { buckets: BTreeMap::new(), archives };
+        for (name, cause) in [("file", assay_api::Cause::NotFound), ("down", assay_api::Cause::Unavailable)] {
+            let source =
+                origins.source(RemoteFile { url: format!("{base}{name}"), ..listed.clone() }).unwrap();
+            let failure = SourceFailure::Passing("the reply was cut short".into());
+            assert_eq!(source_problem(&source, &failure).await.cause, cause);
+        }
     }
 
     #[tokio::test]

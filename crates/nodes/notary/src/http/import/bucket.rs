@@ -49,7 +49,7 @@ async fn confirmed(
     url: String,
     mut object: ObjectMeta,
 ) -> Result<ObjectMeta, Problem> {
-    let unavailable = |why| Cause::Unavailable.because(format!("{url}: {why}"));
+    let unavailable = |why| Cause::Unavailable.because(format!("{url}: {}", with_cause(why)));
     // Some servers leave tags out of their listings, and times out of their ranges.
     if object.e_tag.is_none() {
         object = bucket.head(&object.location).await.map_err(unavailable)?;
@@ -140,8 +140,14 @@ fn failure(error: object_store::Error) -> SourceFailure {
         Precondition { .. } => SourceFailure::Changed,
         PermissionDenied { .. } | Unauthenticated { .. } => SourceFailure::Denied(error.to_string()),
         NotFound { .. } => SourceFailure::Absent("no such object".into()),
-        _ => SourceFailure::Passing(error.to_string()),
+        _ => SourceFailure::Passing(with_cause(error)),
     }
+}
+
+/// The library's own words leave out what is wrong with a connection, such as its certificate.
+fn with_cause(error: object_store::Error) -> String {
+    let (words, cause) = (error.to_string(), anyhow::Error::new(error).root_cause().to_string());
+    if words.contains(&cause) { words } else { format!("{words}: {cause}") }
 }
 
 async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<ObjectMeta>, Problem> {
@@ -185,6 +191,13 @@ async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<Obje
             why
             @ (object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. }),
         ) => Err(misspelt(&why)),
-        Err(why) => Err(Cause::Unavailable.because(format!("{url}: {why}"))),
+        Err(why) => Err(Cause::Unavailable.because(format!("{url}: {}", with_cause(why)))),
     }
+}
+
+#[test]
+fn a_buckets_failure_names_its_last_cause() {
+    let source = anyhow::anyhow!("invalid peer certificate").context("error sending request").into();
+    let said = failure(object_store::Error::Generic { store: "S3", source }).to_string();
+    assert!(said.ends_with("error sending request: invalid peer certificate"), "{said}");
 }

@@ -20,7 +20,7 @@ pub type Chunks = BoxStream<'static, Result<Bytes, SourceFailure>>;
 
 /// Where the operator lets input be imported from.
 pub struct ImportOrigins {
-    buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
+    pub(super) buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
     pub(super) archives: Arc<Archives>,
 }
 
@@ -131,6 +131,11 @@ impl Source {
             Place::Bucket(object) => object.open(&self.listed, range).await,
             Place::Result(file) => file.open(range).await,
         }
+    }
+
+    /// Whether the server answers for this file at all. A store refuses HEAD if the URL was signed for GET.
+    pub async fn is_served(&self) -> bool {
+        self.is_still_listed().await || self.open(Some(0..1)).await.is_ok()
     }
 
     /// Whether the server, asked for no bytes, says that it still has this version.

@@ -289,7 +289,7 @@ fn done(record: TaskRecord, sources: &[Source]) -> Imported {
 }
 
 /// Tells the client what to do about a download that failed. See [`Imported::Failed`].
-async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
+pub async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
     let url = &source.listed.url;
     let cause = match failure {
         SourceFailure::Denied(_)
@@ -297,7 +297,7 @@ async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
         | SourceFailure::Unusable(_)
         | SourceFailure::Empty => Cause::Conflict,
         SourceFailure::Absent(_) | SourceFailure::WrongRange => Cause::NotFound,
-        SourceFailure::Passing(_) if source.is_still_listed().await => Cause::NotFound,
+        SourceFailure::Passing(_) if source.is_served().await => Cause::NotFound,
         SourceFailure::Passing(_) | SourceFailure::Busy { .. } | SourceFailure::Local(_) => {
             Cause::Unavailable
         }
