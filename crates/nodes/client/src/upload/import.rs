@@ -88,6 +88,19 @@ struct Tries {
     read_bytes: u64,
     /// When each try ended that its server has failed since `read_bytes` last grew.
     futile: Vec<Instant>,
+    has_reported: bool,
+}
+
+impl Tries {
+    /// Whether what has failed was at work before. It is then the right server or grid, so its outage is waited out though no
+    /// part is saved yet.
+    fn had_begun_before(&self, failure: &RequestFailure) -> bool {
+        match failure {
+            RequestFailure::Problem(problem) => problem.cause != Cause::Full && self.read_bytes > 0,
+            // A slow server's first block may take minutes.
+            _ => self.has_reported,
+        }
+    }
 }
 
 impl Client {
@@ -214,11 +227,9 @@ impl Import<'_> {
         let tries = Mutex::<Tries>::default();
         let try_at = |notary| async {
             let outcome = self.follow(notary, &task, &tries).await;
-            // Once bytes have come, the server and the grid are the right ones. So an outage of either is waited out, though no
-            // part is saved yet.
-            let is_full = matches!(&outcome, Err(RequestFailure::Problem(it)) if it.cause == Cause::Full);
-            let has_read = tries.lock().unwrap().read_bytes > 0;
-            self.uploader.has_begun.fetch_or(outcome.is_err() && !is_full && has_read, Relaxed);
+            if outcome.as_ref().is_err_and(|failure| tries.lock().unwrap().had_begun_before(failure)) {
+                self.uploader.has_begun.store(true, Relaxed);
+            }
             match outcome {
                 Err(RequestFailure::Problem(problem)) => self.judge(problem, &tries),
                 outcome => outcome.map(Ok),
@@ -267,6 +278,7 @@ impl Import<'_> {
     }
 
     fn note_progress(&self, tries: &mut Tries, work: ImportWork, read_bytes: u64) {
+        tries.has_reported = true;
         if read_bytes <= tries.read_bytes {
             return;
         }

@@ -118,16 +118,13 @@ fn stalled_imports_keep_no_other_waiting() {
 }
 
 #[test]
-fn an_import_that_has_read_but_saved_nothing_outlasts_its_notaries() {
+fn an_import_that_awaits_its_first_block_outlasts_its_notaries() {
     let reads = Reads::new("100K", 1);
     let (site, mut cluster) = Site::with_grid(&reads);
     // The notary reports its progress during the first pause, and warns of the second.
-    site.set_for_downloads(|number, reply| match number {
-        0 | 1 => reply.cut_after = Some(reply.body.len().min(1000)),
-        _ => {
-            let seconds = if number == 2 { "3" } else { "3600" };
-            *reply = Reply { headers: [("retry-after", seconds.into())].into(), ..Reply::empty(503) };
-        }
+    site.set_for_downloads(|number, reply| {
+        let seconds = if number == 0 { "3" } else { "3600" };
+        *reply = Reply { headers: [("retry-after", seconds.into())].into(), ..Reply::empty(503) };
     });
     let mut submit = cluster.command(["job", "submit", &site.urls()[1]]);
     let mut client = submit.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
