@@ -4,7 +4,7 @@
 //! loss, and a job that has lost its input fails. So such a reply counts only if the bucket's listing bears it out.
 
 use object_store::{
-    GetOptions, GetResult,
+    GetOptions, GetResult, ObjectMeta,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -47,9 +47,14 @@ impl Volume {
     }
 
     async fn listed_bytes(&self, path: &Path) -> Result<Option<u64>, Error> {
-        let bucket = self.bucket.as_ref().expect("a disk is not doubted");
-        let page = bucket.list_paginated(Some(path.as_ref()), PaginatedListOptions::default()).await?;
-        Ok(page.result.objects.iter().find(|object| object.location == *path).map(|object| object.size))
+        let listed = self.first_listed(path.as_ref()).await?;
+        Ok(listed.iter().find(|object| object.location == *path).map(|object| object.size))
+    }
+
+    /// The first page of the bucket's objects whose keys begin with this text, which need not be a folder's name.
+    pub async fn first_listed(&self, prefix: &str) -> Result<Vec<ObjectMeta>, Error> {
+        let bucket = self.bucket.as_ref().expect("only a bucket is asked");
+        Ok(bucket.list_paginated(Some(prefix), PaginatedListOptions::default()).await?.result.objects)
     }
 }
 

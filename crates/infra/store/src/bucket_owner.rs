@@ -1,4 +1,4 @@
-//! The name of the grid that a bucket belongs to: an empty object `grids/KEY`.
+//! The name of the grid that a bucket belongs to: an empty object `GRID-KEY`.
 //!
 //! A grid takes another's jobs for ones that its ledger has forgotten, and advises its operator to delete them.
 
@@ -8,14 +8,14 @@ use object_store::{ObjectStoreExt, path::Path};
 
 use crate::{OpenError, Store};
 
-const FOLDER: &str = "grids";
+const PREFIX: &str = "GRID-";
 
 impl Store {
     /// Fails if the bucket is another grid's. One that names no grid is taken to be ours, unless its jobs are in a format from
     /// before this grid's `first_format`. Call it before [`check_format`](Self::check_format).
     pub async fn claim_bucket(&self, grid: NodeId, first_format: Option<u32>) -> Result<(), OpenError> {
-        let (ours, names) = (Path::from(format!("{FOLDER}/{grid}")), self.volume.paths_in(FOLDER).await?);
-        if names.contains(&ours) {
+        let (ours, names) = (Path::from(format!("{PREFIX}{grid}")), self.volume.first_listed(PREFIX).await?);
+        if names.iter().any(|name| name.location == ours) {
             return Ok(());
         }
         let format =

@@ -228,7 +228,7 @@ fn a_store_moves_to_a_bucket_whose_backup_brings_back_what_was_deleted_since() {
     {
         run(&cluster, &order).unwrap();
     }
-    let objects = || s3.lock().unwrap().objects.keys().filter(|name| !name.starts_with("grids/")).count();
+    let objects = || s3.lock().unwrap().objects.keys().filter(|name| !name.starts_with("GRID-")).count();
     until("an empty bucket", TIMEOUT, || Ok((objects() == 1).then_some(()))).unwrap();
 
     restore(&mut cluster, 1);
