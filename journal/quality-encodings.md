@@ -15,8 +15,9 @@ FASTQ does not name its encoding, and the two overlap. A guess from the first 10
 | Both encodings mask the same bases | It does not matter. |
 | Anything else | Refused, with the range in each encoding. |
 
-A Phred+64 file that was joined to a newer one would pass by the first row, and 0.5.0 refused it if it came first. So 100,000 qualities in a row that are typical of Phred+64 are refused wherever they stand.
-A shorter or less typical stretch passes, and so may one that a slice's end cuts in two. Nothing tells those from very good reads.
+A Phred+64 file that was joined to a newer one would pass by the first row, and 0.5.0 refused it if it came first. So 100,000 qualities in a row whose best is typical of Phred+64 are refused wherever they stand.
+If they have no `B`, one read elsewhere excuses them, if it has both a telling letter and one that high. We first demanded a `B`, and an independent check then passed trimmed reads by.
+A shorter or less typical stretch passes, and so may one that a slice's end cuts in two, or trimmed reads that were joined to PacBio's. Nothing tells those from very good reads.
 
 ## Options
 
@@ -27,7 +28,7 @@ Only the last was built.
 | Always demand the option | It is the only rule with no guess, but breaks every command that has `--min-quality`, for files that ended in 2011. |
 | Judge each read, or each slice | One very good read would refuse a file, or the verdict would depend on whether it was compressed. |
 | Send each slice's range to the client with its summary | Summaries are in receipts and in the ledger, whose layouts are fixed. |
-| **A slice that is in doubt has its machine read the file from the start, up to the first telling letter** | If the file is in doubt, so is the slice with its best letter. Machines need not talk, and ordinary files are read once. |
+| **A slice that is in doubt has its machine read the file from the start, until no doubt is left** | If the file is in doubt, so is the slice with its best letter. Machines need not talk, and ordinary files are read once. |
 
 The option is one of the job's parameters, so sources and notaries get it with the job, and the receipt has it. It applies to all of a job's files.
 

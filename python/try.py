@@ -95,8 +95,8 @@ with tempfile.TemporaryDirectory() as name:
     assert marsh.query(kmers[0]) == counts[0, 1]
     assert "submit_samples" in raises(assay.Error, lambda: grid.submit([], samples=folder / "sheet.csv"))
     # These names take 7 MB, which no command line holds.
-    (folder / "one.fa").write_text(f">read\n{read[:31]}\n")
-    many = [f"{folder}/{'./' * 1750}one.fa"] * 2000
+    (folder / "one\u00a0read.fa").write_text(f">read\n{read[:31]}\n")
+    many = [f"{folder}/{'./' * 1750}one\u00a0read.fa"] * 2000
     assert assay.reference(many, folder / "many", allow_repeats=True).summary()["kmers_total"] == 2000
     own = assay.merge([harbour, marsh], folder / "own", rule="subtract")
     assert own.summary()["kmers_solid"] == (counts[:, 1] == 0).sum() > 0

@@ -5,4 +5,4 @@
 - **Cause:** The encoding was guessed from the first 100,000 qualities, and only if their best was `a` to `j`.
 - **Fix:** [The whole file decides](../quality-encodings.md). What stays ambiguous is refused, and `--quality-offset` settles it.
 - **Test:** `the_encoding_is_judged_by_the_whole_file_however_that_is_read`; `a_stated_encoding_is_masked_by_its_own_scale`; `an_import_judges_the_encoding_by_the_whole_object_or_takes_it_as_stated`.
-- **Cost:** A file whose slice is in doubt is read once more on each machine, up to its first telling letter. Phred+33 with no quality under 26 and one over 42 now needs the option too.
+- **Cost:** A file whose slice is in doubt is read once more on each machine. Phred+33 with no quality under 26 and one over 42 now needs the option too.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -49,7 +50,7 @@ def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
         yield names
         return
     for name in names:
-        if not name or name != name.strip() or not name.isprintable():
+        if not name or name != name.strip() or re.search("[\r\n\ud800-\udfff]", name):
             raise Error(f"{name!r} cannot be a line of a list, which so many files need; rename it")
     with tempfile.TemporaryDirectory() as folder:
         listing = Path(folder, "files.txt")

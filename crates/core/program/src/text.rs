@@ -261,10 +261,13 @@ impl<R: Records> Parser<'_, R> {
         self.take_line(kind, R::text)
     }
 
-    /// A comment may have whatever a header may.
+    /// A header within a comment is refused, since its sequence would run on from the one before.
     #[cold]
     fn skip_comment(&mut self) -> Result<u64, CutError> {
-        self.take_line(Some(Line::Header), |_, _, _| Ok(()))
+        self.take_line(Some(Line::Header), |_, _, text| match text.contains(&b'>') {
+            true => Err(StopReading::Refused(junk::HEADER_IN_COMMENT.into())),
+            false => Ok(()),
+        })
     }
 
     #[inline(always)]

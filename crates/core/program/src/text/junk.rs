@@ -10,6 +10,8 @@ pub const FASTQ_IN_FASTA: &str =
 const JOINED: &str = "a sequence runs into a '>': was a file with no last line end joined to another?";
 const COMMENT: &str =
     "a sequence has a ';' or a '#'. If a comment follows, it must begin a line of its own, in FASTA";
+pub const HEADER_IN_COMMENT: &str =
+    "a comment has a '>': was a header commented out, or a file with no last line end joined to another?";
 const ZEROS: &str = "it has zero bytes: the file is unfinished or damaged, or a binary file was joined to it";
 const STRAY_CR: &str =
     "it has a carriage return (CR) within a line. If CRs end its lines, read it as <(tr '\\r' '\\n' < FILE)";

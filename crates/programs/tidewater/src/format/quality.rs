@@ -9,7 +9,7 @@ use assay_program::{
     text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 
-use self::encoding::{PHRED_64_LETTERS, Qualities};
+use self::encoding::{PHRED_64_LETTERS, Qualities, QualityReader};
 use super::part::Packer;
 use crate::params::{PHRED_33, PHRED_64, Params};
 
@@ -38,15 +38,23 @@ pub fn read_masked(
     packer: &mut Packer,
 ) -> Result<InputSummary, CutError> {
     let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
-    let [of_read, of_stretch, of_slice] = [Qualities::NONE; 3];
-    let mut masker =
-        Masker { packer, params, format: None, bases: Vec::new(), done: 0, of_read, of_stretch, of_slice };
+    let mut masker = Masker {
+        packer,
+        params,
+        format: None,
+        bases: Vec::new(),
+        done: 0,
+        of_slice: QualityReader::NEW,
+        of_stretch: Qualities::NONE,
+        suspect: None,
+    };
     let summary = read_records(contents, None, &mut masker)?;
-    if masker.of_slice.may_be_phred_64() {
+    if masker.of_slice.all.may_be_phred_64() || masker.suspect.is_some() {
         // The other slices may be on other machines.
-        let all = if is_whole { masker.of_slice } else { of_file.read_once(file)? };
-        if all.are_ambiguous(params.min_quality) {
-            return Err(file.malformed(if is_first { "line 4" } else { "throughout" }, all.refusal()));
+        let all = if is_whole { masker.of_slice.all } else { of_file.read_once(file)? };
+        let ambiguous = Some(all).filter(|all| all.are_ambiguous(params.min_quality));
+        if let Some(doubtful) = ambiguous.or(masker.suspect).filter(|_| !all.has_high_phred_33()) {
+            return Err(file.malformed(if is_first { "line 4" } else { "throughout" }, doubtful.refusal()));
         }
     }
     if is_first && masker.format == Some(SequenceFormat::Fasta) {
@@ -63,10 +71,12 @@ struct Masker<'m, 'a, 'p> {
     /// The read that waits for its qualities, and how many of its bases have had theirs.
     bases: Vec<u8>,
     done: usize,
-    /// These three stay empty if the encoding was stated. The stretch is the reads since the last that ruled Phred+64 out.
-    of_read: Qualities,
+    /// It stays empty if the encoding was stated.
+    of_slice: QualityReader,
+    /// The reads since the last that ruled Phred+64 out.
     of_stretch: Qualities,
-    of_slice: Qualities,
+    /// A stretch that may be an older file, which was joined to this one.
+    suspect: Option<Qualities>,
 }
 
 impl Masker<'_, '_, '_> {
@@ -96,7 +106,7 @@ impl Masker<'_, '_, '_> {
 
     fn note_encoding(&mut self, qualities: &[u8]) -> Result<(), StopReading> {
         match self.params.quality_offset {
-            None => self.of_read.add(Qualities::of(qualities)),
+            None => self.of_slice.add(qualities),
             Some(PHRED_64) if qualities.iter().any(|letter| letter < PHRED_64_LETTERS.start()) => {
                 return Err(StopReading::Refused(NOT_PHRED_64.into()));
             }
@@ -106,15 +116,17 @@ impl Masker<'_, '_, '_> {
     }
 
     fn judge_stretch(&mut self) -> Result<(), StopReading> {
-        let of_read = std::mem::replace(&mut self.of_read, Qualities::NONE);
-        self.of_slice.add(of_read);
+        let of_read = self.of_slice.end_read();
         self.of_stretch.add(of_read);
         if of_read.rule_out_phred_64() {
             self.of_stretch = Qualities::NONE;
         }
         if self.of_stretch.are_typical_of_phred_64() && self.of_stretch.are_ambiguous(self.params.min_quality)
         {
-            return Err(StopReading::Refused(self.of_stretch.refusal()));
+            if self.of_stretch.have_failures() {
+                return Err(StopReading::Refused(self.of_stretch.refusal()));
+            }
+            self.suspect = Some(self.of_stretch);
         }
         Ok(())
     }

@@ -200,11 +200,13 @@ proptest::proptest! {
 fn comment_lines_of_fasta_are_not_bases() {
     let params = Params::new(11, 1).unwrap();
     let clean = cut(b">a\nGATTACAGGCCATG\nACGTTCATTGACC\n>b\nGTAAGCTTGGATC\n", params, 1000);
-    let commented = ";old\n\n# a tag\n>a\n;that\nGATTACAGGCCATG\n; >a cat\r\nACGTTCATTGACC\n>b\nGTAAGCTTGGATC\n;gattacagattaca\n";
+    let commented = ";old\n\n# a tag\n>a\n;that\nGATTACAGGCCATG\n; a cat\r\nACGTTCATTGACC\n>b\nGTAAGCTTGGATC\n;gattacagattaca\n";
     assert_eq!(cut(commented.as_bytes(), params, 1000), clean);
     for (text, cause) in [
         (">a\nGATTACA ;that\nGGCCATG\n", "it must begin a line"),
         (";a name\nGATTACAGGCCATG\n", "neither FASTA nor FASTQ"),
+        (">a\nGATTACA\n# end>b\nGGCCATG\n", "a comment has a '>'"),
+        (">a\nGATTACA\n;>b\nGGCCATG\n", "a comment has a '>'"),
         ("# nothing else\n", "neither FASTA nor FASTQ"),
         (">a\n;\0\0\0\n", "zero bytes"),
     ] {

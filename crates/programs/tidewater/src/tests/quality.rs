@@ -118,7 +118,7 @@ fn is_encoding_refused(text: &[u8]) -> bool {
 
 #[test]
 fn the_encoding_is_judged_by_the_whole_file_however_that_is_read() {
-    let doubtful: [&[_]; 8] = [
+    let doubtful: [&[_]; 10] = [
         &[("B`", 100)],
         &[("Bk", 100)],
         &[("BT", 100)],
@@ -127,6 +127,8 @@ fn the_encoding_is_judged_by_the_whole_file_however_that_is_read() {
         &[("hh", 3000), ("II", 100)],
         &[("Bh", 3000), ("#I", 3000)],
         &[("#I", 3000), ("Bh", 3000)],
+        &[("Ch", 3000), ("#I", 100)],
+        &[("#I", 100), ("Nh", 3000)],
     ];
     for runs in &doubtful[..6] {
         assert!(is_encoding_refused(&runs_of(runs)), "{runs:?}");

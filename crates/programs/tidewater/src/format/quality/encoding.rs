@@ -26,28 +26,36 @@ pub struct Qualities {
     lowest: u8,
     highest: u8,
     count: u64,
+    /// Whether one read both rules Phred+64 out and reaches its usual best. The file's other high letters are then Phred+33 too.
+    has_high_phred_33: bool,
 }
 
 impl Qualities {
-    pub const NONE: Self = Self { lowest: u8::MAX, highest: 0, count: 0 };
+    pub const NONE: Self = Self { lowest: u8::MAX, highest: 0, count: 0, has_high_phred_33: false };
 
     #[inline]
-    pub fn of(letters: &[u8]) -> Self {
+    fn of(letters: &[u8]) -> Self {
         let lowest = letters.iter().copied().fold(u8::MAX, u8::min);
-        Self { lowest, highest: letters.iter().copied().fold(0, u8::max), count: letters.len() as u64 }
+        let highest = letters.iter().copied().fold(0, u8::max);
+        Self { lowest, highest, count: letters.len() as u64, ..Self::NONE }
     }
 
-    /// Those of a whole file, or of as much as it takes to rule Phred+64 out.
+    /// Those of a whole file, or of as much as it takes to remove every doubt.
     pub fn of_file(file: &InputFile) -> Result<Self, CutError> {
-        let (file, mut found) = (file.clone().on_progress(drop).with_checksum(false), Self::NONE);
-        let read = read_records(InputContents::open(&file)?, None, &mut found);
-        if found.rule_out_phred_64() { Ok(found) } else { read.map(|_| found) }
+        let (file, mut reader) = (file.clone().on_progress(drop).with_checksum(false), QualityReader::NEW);
+        let read = read_records(InputContents::open(&file)?, None, &mut reader);
+        if reader.all.has_high_phred_33 { Ok(reader.all) } else { read.map(|_| reader.all) }
     }
 
     pub fn add(&mut self, other: Self) {
         self.lowest = self.lowest.min(other.lowest);
         self.highest = self.highest.max(other.highest);
         self.count += other.count;
+        self.has_high_phred_33 |= other.has_high_phred_33;
+    }
+
+    pub fn has_high_phred_33(self) -> bool {
+        self.has_high_phred_33
     }
 
     pub fn rule_out_phred_64(self) -> bool {
@@ -66,12 +74,14 @@ impl Qualities {
             && self.highest >= PHRED_33 + min_quality
     }
 
-    /// Whether they are so like Phred+64 that nothing else in their file could vouch for them.
+    /// Whether they could be an ordinary file in Phred+64.
     pub fn are_typical_of_phred_64(self) -> bool {
-        self.count >= STRETCH_QUALITIES_MIN
-            && self.may_be_phred_64()
-            && self.lowest <= FAILED
-            && COMMON_PHRED_64_BEST.contains(&self.highest)
+        self.count >= STRETCH_QUALITIES_MIN && COMMON_PHRED_64_BEST.contains(&self.highest)
+    }
+
+    /// Whether, as Phred+64, some of them have failed.
+    pub fn have_failures(self) -> bool {
+        self.lowest <= FAILED
     }
 
     pub fn refusal(self) -> String {
@@ -79,22 +89,50 @@ impl Qualities {
         let in_encoding = |zero: u8| format!("{} to {}", lowest - i16::from(zero), highest - i16::from(zero));
         format!(
             "its qualities look like Phred+64, from {}, but could be Phred+33, from {}. Say which, with --quality-offset 64 \
-             or --quality-offset 33",
+             or --quality-offset 33. If files of both kinds were joined, give the older as <(seqtk seq -Q64 -V FILE)",
             in_encoding(PHRED_64),
             in_encoding(PHRED_33),
         )
     }
 }
 
-impl Records for Qualities {
+/// Gathers qualities read by read.
+pub struct QualityReader {
+    /// Those of the reads that have ended.
+    pub all: Qualities,
+    of_read: Qualities,
+}
+
+impl QualityReader {
+    pub const NEW: Self = Self { all: Qualities::NONE, of_read: Qualities::NONE };
+
+    #[inline]
+    pub fn add(&mut self, letters: &[u8]) {
+        self.of_read.add(Qualities::of(letters));
+    }
+
+    /// Returns the qualities of the read.
+    pub fn end_read(&mut self) -> Qualities {
+        let mut read = std::mem::replace(&mut self.of_read, Qualities::NONE);
+        read.has_high_phred_33 = read.rule_out_phred_64() && read.highest >= *COMMON_PHRED_64_BEST.start();
+        self.all.add(read);
+        read
+    }
+}
+
+impl Records for QualityReader {
     fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         if line == Line::Qualities {
-            self.add(Self::of(text));
+            self.add(text);
         }
         Ok(())
     }
 
     fn end_record(&mut self) -> Result<(), StopReading> {
-        if self.rule_out_phred_64() { Err(StopReading::Refused("enough was read".into())) } else { Ok(()) }
+        if self.end_read().has_high_phred_33 {
+            Err(StopReading::Refused("enough was read".into()))
+        } else {
+            Ok(())
+        }
     }
 }
