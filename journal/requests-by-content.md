@@ -12,7 +12,8 @@
 | Make the fingerprint of the files' checksums. | Every upload would read its input twice, a pipe cannot be, and all keys in use would lapse. |
 | Find a sample's job by its name. | Names are not unique, and open uploads have none. |
 
-Pipes, URLs, `--no-checksums`, open uploads and failed jobs of several files have only the fingerprint. The same command finds them, and one with another order does not.
+Pipes, URLs, `--no-checksums`, `--keep-input`, open uploads and failed jobs of several files have only the fingerprint. The same command finds them, and one with another order does not.
+At first `--keep-input` passed if the dataset was there. But only an opening that the ledger accepts can overtake a deletion that is on its way.
 
 A sample's key is made from its sheet, so it had to lose the order and the folders itself. Our first thought was paths relative to the sheet, which would have lost the job when only the sheet moved.
 Bare names and sizes can be the same for other reads, which then get the key with whole paths.

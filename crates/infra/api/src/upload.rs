@@ -90,8 +90,6 @@ pub struct KeyUse {
     /// All the files that the job reads. It is null for an open upload, and once a failed job has lost its list.
     #[schema(value_type = Option<Vec<Object>>)]
     pub files: Option<Vec<InputSummary>>,
-    /// Whether the job's input is kept as a dataset.
-    pub has_dataset: bool,
 }
 
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.

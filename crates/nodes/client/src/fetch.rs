@@ -77,6 +77,7 @@ impl Client {
 
         let notaries = NotaryPool::new(self, Purpose::Download(job), admission);
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
+        let notaries = notaries.patient();
         let selected = selection.apply(listing.files())?;
         progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());
         let cannot_write = || format!("cannot write the result to {}", out.display());

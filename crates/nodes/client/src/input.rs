@@ -115,6 +115,7 @@ pub(crate) fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
 /// `within` has the lists that lead to `name`.
 fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyhow::Result<()> {
     let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
+        check_password(&name.to_string_lossy())?;
         expanded.push(name.into());
         return Ok(());
     };
@@ -124,6 +125,17 @@ fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyho
     let within = [within, &[list]].concat();
     let mut lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
     lines.try_for_each(|line| spell_out(line.as_ref(), &within, expanded))
+}
+
+/// A URL cannot be named in a message if there is no telling where its password ends.
+fn check_password(name: &str) -> anyhow::Result<()> {
+    let may_have_one =
+        ["https://", "http://", "ftp://"].iter().any(|scheme| name.starts_with(scheme)) && name.contains('@');
+    ensure!(
+        !may_have_one || reqwest::Url::parse(name).is_ok(),
+        "a URL with a user or password is malformed. In those, write / as %2F, ? as %3F, # as %23 and @ as %40"
+    );
+    Ok(())
 }
 
 impl LocalFile {
@@ -230,6 +242,17 @@ mod tests {
             assert_eq!(expand(saved.as_bytes()).unwrap(), ["a b", "c"].map(PathBuf::from));
         }
         assert!(expand(b"\xff\xfea\0").unwrap_err().ends_with("it is not text in UTF-8; save it as that"));
+    }
+
+    #[test]
+    fn a_password_that_is_not_escaped_is_refused_unshown() {
+        for url in
+            ["https://ann:secret/x@host/a.fq", "http://ann:secret#x@host/a.fq", "ftp://ann:secret?x@host/a"]
+        {
+            let said = format!("{:#}", InputSource::inspect(&[url.into()]).err().unwrap());
+            assert!(said.contains("%2F") && !said.contains("secret"), "{said}");
+        }
+        assert!(InputSource::inspect(&["https://ann:secret%2Fx@host:8443/a@b.fq".into()]).is_ok());
     }
 
     #[test]

@@ -45,8 +45,8 @@ impl Client {
             Err(error) => return Err(error.into()),
         };
         let draft = request.plan.draft(UNKNOWN_SIZE, self.fleet().await?);
-        let is_alike =
-            computes_the_same(&draft, &earlier.draft) && (earlier.has_dataset || !request.room.keep_input);
+        // Only the ledger can say that an input is kept, since a deletion may be on its way.
+        let is_alike = computes_the_same(&draft, &earlier.draft) && !request.room.keep_input;
         let Some(files) = earlier.files.filter(|_| is_alike && !request.input.has_pipes()) else {
             return Ok(None);
         };

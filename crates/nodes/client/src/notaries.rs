@@ -24,7 +24,7 @@ use assay_dataflow::{DatasetName, JobId};
 use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
 use assay_protocol::placement::{INPUT_COPIES_MIN, score};
 use assay_web_client::Pause;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -75,8 +75,10 @@ pub(crate) enum FirstChoice {
 /// The notaries of one upload or download, with the capability that they demand.
 pub(crate) struct NotaryPool {
     list: Arc<NotaryList>,
-    /// Whether the user has been told that the notaries are busy.
+    /// Whether the user has been told that the notaries are busy or down.
     has_waited: AtomicBool,
+    /// Whether a time in which no notary answers at all is waited out.
+    is_patient: bool,
     _renewing: AbortOnDropHandle<()>,
 }
 
@@ -154,7 +156,17 @@ impl NotaryPool {
                 _ = renewed.renew().await;
             }
         });
-        Self { list, has_waited: false.into(), _renewing: AbortOnDropHandle::new(renewing) }
+        Self {
+            list,
+            has_waited: false.into(),
+            is_patient: false,
+            _renewing: AbortOnDropHandle::new(renewing),
+        }
+    }
+
+    /// The same, for a transfer that has begun, and would lose its work if it gave up in an outage.
+    pub fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
     }
 
     /// The notaries, as the coordinators last listed them.
@@ -217,6 +229,11 @@ impl NotaryPool {
                     eprintln!("Waiting for a turn: {why}.");
                 }
                 (failing_since, round) = (None, round.min(BUSY_ROUND_MAX));
+            } else if self.is_patient && self.are_all_down().await {
+                if !self.has_waited.swap(true, Relaxed) {
+                    eprintln!("No notary answers. Waiting to go on.");
+                }
+                (failing_since, round) = (None, round.min(BUSY_ROUND_MAX));
             } else if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER
                 && round >= ROUNDS_MIN
             {
@@ -226,6 +243,13 @@ impl NotaryPool {
             }
             sleep(backoff(round - 1)).await;
         }
+    }
+
+    async fn are_all_down(&self) -> bool {
+        let notaries = self.list.notaries.lock().unwrap().clone();
+        !join_all(notaries.iter().map(|notary| is_up(&self.list.client.http, &notary.url)))
+            .await
+            .contains(&true)
     }
 
     /// The order in which to try the notaries. First come those that are chosen, then the others, and last any that failed
@@ -278,13 +302,14 @@ impl NotaryPool {
     }
 }
 
+async fn is_up(http: &reqwest::Client, server: &str) -> bool {
+    http.get(format!("{server}/healthz")).timeout(2 * PROBE_EVERY).send().await.is_ok()
+}
+
 /// Completes once a transfer with the notary at `url` should be given up. If all `servers` fall silent in the middle of one, the
 /// fault is in our own line. Beginning again elsewhere would then only lose what has been done, so that is borne for a lease.
 async fn until_lost(http: &reqwest::Client, url: &str, round: u32, servers: impl Fn() -> Vec<String>) {
-    let answers = async |server: String| {
-        let probe = http.get(format!("{server}/healthz")).timeout(2 * PROBE_EVERY);
-        probe.send().await.is_ok().then_some(server)
-    };
+    let answers = async |server: String| is_up(http, &server).await.then_some(server);
     if !until_suspect(http, url, round).await {
         return;
     }

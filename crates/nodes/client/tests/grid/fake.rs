@@ -4,7 +4,8 @@ use std::{
     collections::BTreeMap,
     fs,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
+    time::{Duration, Instant},
 };
 
 use assay_api::{
@@ -48,6 +49,8 @@ pub enum Notary {
     Corrupt,
     /// Serves the listing, and never the files.
     Stuck,
+    /// Serves the listing, and then neither files nor probes for this long.
+    Away(Duration),
 }
 
 #[derive(Default)]
@@ -168,8 +171,20 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         }
         let record = record.lock().unwrap();
         let mut bytes: Vec<u8> = names.iter().flat_map(|name| record.store[&name.hash].clone()).collect();
-        *bytes.last_mut().unwrap() ^= u8::from(kind == Notary::Corrupt);
+        if let Some(last) = bytes.last_mut() {
+            *last ^= u8::from(kind == Notary::Corrupt);
+        }
         bytes
+    };
+    let stay_away = move |State(since): State<Arc<OnceLock<Instant>>>, request: Request, next: Next| async move {
+        let is_away = |since: &Instant| matches!(kind, Notary::Away(time) if since.elapsed() < time);
+        match request.uri().path() {
+            "/healthz" if since.get().is_some_and(is_away) => std::future::pending().await,
+            path if path.ends_with("/files") && is_away(since.get_or_init(Instant::now)) => {
+                refuse(Cause::Unavailable, "it is away")
+            }
+            _ => next.run(request).await,
+        }
     };
     let authorize = move |State(record): State<Shared>, request: Request, next: Next| async move {
         let current = format!("Bearer {}", record.lock().unwrap().capability);
@@ -187,6 +202,7 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         .route("/v1/jobs/{id}/files/{hash}/{bytes}", get(file))
         .route("/v1/jobs/{id}/files", post(files))
         .route("/healthz", get(()))
+        .layer(from_fn_with_state(Arc::default(), stay_away))
         .layer(from_fn_with_state(record.clone(), authorize))
         .with_state(record)
 }

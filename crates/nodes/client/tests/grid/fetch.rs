@@ -1,4 +1,4 @@
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use assay_client::{ProgressBar, verify};
 use assay_commitment::{NodeId, SecretKey};
@@ -95,4 +95,11 @@ async fn a_fetch_that_was_killed_while_it_moved_its_files_can_be_repeated() {
     assert!(fetch(&grid, dir.path(), None).await.unwrap_err().contains("is not empty"));
     assert_eq!(fs::read(dir.path().join(&names[1])).unwrap(), b"my notes");
     assert!(!dir.path().join("receipt.json").exists());
+}
+
+#[tokio::test]
+async fn a_fetch_that_has_begun_waits_out_an_outage() {
+    let (grid, dir) = (Grid::with(&[Away(Duration::from_secs(12))]).await, tempfile::tempdir().unwrap());
+    fetch(&grid, dir.path(), None).await.unwrap();
+    verify(dir.path(), None).unwrap();
 }

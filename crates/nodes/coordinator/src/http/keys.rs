@@ -25,6 +25,5 @@ fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<Key
         id,
         draft: ledger.draft_of_key(name, key)?.clone(),
         files: job.filter(|job| job.inputs.len() as u64 == job.input_files).map(|job| job.inputs.to_vec()),
-        has_dataset: job.and_then(|job| job.dataset).is_some_and(|name| ledger.kept_input(name).is_ok()),
     })
 }

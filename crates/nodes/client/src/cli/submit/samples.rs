@@ -170,18 +170,20 @@ impl Submit {
         }
         let files: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
         let key = Hash::of_value("assay sample in any folder", &(&self.key, name, files, planner.params));
-        let is_used = client.key_use(&key.to_string()).await?.is_some();
-        let has_only_files = matches!(input, InputSource::Files(_)) && !input.has_pipes();
-        match upload(&sorted, key).await {
-            Err(refusal) if is_used && !has_only_files => Err(under_used_key(refusal)),
-            Err(refusal) if is_used && is_conflict(&refusal) => {
-                eprintln!(
-                    "warning: a job called {name} has other reads or options, so this is a second of that name."
-                );
-                upload(&sorted, by_paths(&sorted)).await
+        let refusal = match upload(&sorted, key).await {
+            // Another study may have taken the key while this sample was being sent.
+            Err(refusal) if is_conflict(&refusal) && client.key_use(&key.to_string()).await?.is_some() => {
+                refusal
             }
-            outcome => outcome,
+            outcome => return outcome,
+        };
+        if input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
+            return Err(under_used_key(refusal));
         }
+        eprintln!(
+            "warning: a job called {name} has other reads or options, so this is a second of that name."
+        );
+        upload(&sorted, by_paths(&sorted)).await
     }
 }
 
