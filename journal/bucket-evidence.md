@@ -13,7 +13,7 @@ These were compared by argument.
 |---|---|---|
 | How is a page known? | It is not. We demand what the true answer must have. | By `Content-Type`, or by looking like HTML. An empty page has neither, and a pipeline's result may be HTML. |
 | When is an object damaged? | The wrong reply has the size that the listing gives for that key, and `FORMAT` has a stamp's size. | `FORMAT` reads right before and after. A balancer with one bad server of several passes that. The listed size alone fails for an object that is as long as the page, and a result has 400,000. |
-| When is it missing? | It is not found before and after a listing of that very key, which lacks it. | After any listing that works, as before. That listing asked for the key as a folder, so it could never have named the object. |
+| When is it missing? | It is not found before and after a listing of that very key. If that names it, [the reply must say `NoSuchKey`](bugs/listed-lost-object-hangs-job.md). | After any listing that works, as before. That listing asked for the key as a folder, so it could never have named the object. |
 | Which writes are read back? | Those that nothing counts later: a result's listing, a finalization record, and a move. | All. That doubles the traffic, and parts and result files are already counted by a listing before the job is acknowledged or finalized. |
 | What must a backup have? | What its own ledger needs, which the coordinator writes beside its copy, and what the present ledger needs. | The present ledger alone, which forgets a job that is deleted during the backup. Reading the copied log, which takes a Raft member. |
 

@@ -11,9 +11,11 @@ use object_store::{
 
 use crate::{Error, volume::Volume};
 
+const NO_SUCH_KEY: &str = "<Code>NoSuchKey</Code>";
+
 impl Volume {
     /// The outer error says nothing of the object. An object is absent from a bucket only if it is not found both before and after
-    /// a listing that lacks it.
+    /// a listing. If that names it, only S3's own word will do: a bucket's index can outlive an object's data.
     pub async fn get_doubting_absence(
         &self,
         path: &Path,
@@ -25,7 +27,11 @@ impl Volume {
         }
         let listed = self.listed_bytes(path).await?;
         match self.objects.get_opts(path, options).await {
-            Err(object_store::Error::NotFound { .. }) if listed.is_some() => Err(contradicted(path)),
+            Err(object_store::Error::NotFound { source, .. })
+                if listed.is_some() && !source.to_string().contains(NO_SUCH_KEY) =>
+            {
+                Err(contradicted(path))
+            }
             second => Ok(second),
         }
     }

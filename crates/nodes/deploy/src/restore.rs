@@ -50,6 +50,10 @@ pub struct Restore {
 impl Restore {
     pub(crate) fn run(self) -> Result<()> {
         let HostSettings { coordinator, notary } = self.settings.read()?;
+        ensure!(
+            self.whole_grid || coordinator.as_ref().is_none_or(|it| it.roster.coordinators.len() > 1),
+            "this host has the grid's only coordinator, so it cannot catch up, and would forget all since the backup: use --whole-grid"
+        );
         let ledger =
             coordinator.as_ref().map(|it| NodeFolder::lock(&it.dir, |dir| Ok(assay_coordinator::lock(dir)?)));
         let ledger = ledger.transpose()?;
@@ -66,7 +70,11 @@ impl Restore {
                 first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
             let incarnation = self.choose_incarnation(&folders, &saved)?;
             if let Some((config, folder)) = coordinator.as_ref().zip(ledger.as_ref()) {
-                accept_ledger(config, folder, self.this_host && incarnation != saved)?;
+                accept_ledger(
+                    config,
+                    folder,
+                    (self.this_host && incarnation != saved).then_some(&incarnation),
+                )?;
             }
             if let Some((config, folder)) = notary.as_ref().zip(store.as_ref()) {
                 config.accept_restored(folder.draft())?;
@@ -163,16 +171,16 @@ fn has_run_under(dir: &Path, name: &Incarnation) -> io::Result<bool> {
     Ok(!is_amid_restore && OwnIncarnation::read(dir)?.as_ref() == Some(name))
 }
 
-/// A ledger that `joins_another` incarnation may have the history which that one gave up, and could then never catch up. An empty one can.
-fn accept_ledger(config: &assay_coordinator::Config, folder: &NodeFolder, joins_another: bool) -> Result<()> {
-    let may_be_abandoned =
-        joins_another && !assay_coordinator::was_restored_from(folder.dir(), folder.draft());
+/// A ledger that `joins` another incarnation may have the history which that one gave up, and could then never catch up. An empty one can.
+fn accept_ledger(
+    config: &assay_coordinator::Config,
+    folder: &NodeFolder,
+    joins: Option<&Incarnation>,
+) -> Result<()> {
+    let began_from_it = OwnIncarnation::read(folder.dir())?.as_ref() == joins
+        && assay_coordinator::was_restored_from(folder.dir(), folder.draft());
     assay_coordinator::accept_restored(config, folder.draft())?;
-    if may_be_abandoned {
-        ensure!(
-            config.roster.coordinators.len() > 1,
-            "the file is of another incarnation, and there is no other coordinator to catch up from: use --whole-grid"
-        );
+    if joins.is_some() && !began_from_it {
         eprintln!(
             "The file is of another incarnation, so only its store is restored. The ledger will come from the other hosts."
         );

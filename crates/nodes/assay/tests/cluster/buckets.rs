@@ -60,6 +60,8 @@ struct Contents {
     /// Whether listings are well-formed, and yet name nothing.
     lists_nothing: bool,
     lacks_bulk_delete: bool,
+    /// Whether the jobs' objects are still listed, although their data is gone.
+    has_only_its_index: bool,
 }
 
 /// Picks requests by their method or `LIST`, and their key or prefix.
@@ -132,6 +134,11 @@ impl Contents {
                 return Some((StatusCode::FORBIDDEN, "QuotaExceeded").into_response());
             }
             ("GET", _) if query.contains_key("list-type") => text = self.list(query),
+            ("GET", _) if self.has_only_its_index && key.contains('/') => {
+                return Some(
+                    (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>").into_response(),
+                );
+            }
             ("GET", _) if self.false_404s > 0 && key.contains('/') => {
                 self.false_404s -= 1;
                 return Some(StatusCode::NOT_FOUND.into_response());

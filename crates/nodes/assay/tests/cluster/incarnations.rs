@@ -142,6 +142,7 @@ fn a_restore_that_is_refused_changes_no_file() {
         assert!(said.contains(why), "{said}");
     }
     assert!(refusal(&ours, "--incarnation original host-0.tar").contains("that was backed up"));
+    assert!(on_host(&ours, 0, "restore --this-host host-0.tar").unwrap_err().contains("only coordinator"));
     assert!(files() == before);
 }
 
@@ -243,6 +244,14 @@ fn a_restored_grids_host_catches_up_from_an_abandoned_backup_and_from_a_damaged_
 
     stop(&mut cluster, 1);
     on_host(&cluster, 1, "restore --this-host host-1.tar").unwrap();
+    start(&mut cluster, 1);
+    cluster.await_trusted().unwrap();
+
+    // On a new disk, the first try takes the backup's own incarnation.
+    ["coordinator-1", "notary-1"].iter().for_each(|node| cluster.destroy(node).unwrap());
+    for name in ["", "--incarnation second"] {
+        on_host(&cluster, 1, &format!("restore --this-host host-1.tar {name}")).unwrap();
+    }
     start(&mut cluster, 1);
     cluster.await_trusted().unwrap();
 }

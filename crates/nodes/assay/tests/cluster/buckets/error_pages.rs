@@ -39,13 +39,16 @@ fn a_page_is_no_damaged_object_even_if_it_is_as_long() {
 }
 
 #[test]
-fn an_object_that_is_listed_is_not_missing_however_often_it_is_not_found() {
+fn an_object_that_is_listed_is_missing_only_at_the_buckets_own_word() {
     let ((s3, endpoint), part) = (serve(), Piece::from_bytes(vec![1; 1000]));
     let store = block_on(open(&endpoint));
     block_on(store.save(JOB, Kind::Input, &part)).unwrap();
     s3.lock().unwrap().false_404s = u32::MAX;
-    let read = block_on(store.load(Kind::Input.key(JOB, part.name().hash)));
+    let key = Kind::Input.key(JOB, part.name().hash);
+    let read = block_on(store.load(key));
     assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    s3.lock().unwrap().has_only_its_index = true;
+    assert_eq!(block_on(store.load(key)), Err(Error::Missing(key)));
 }
 
 #[test]
