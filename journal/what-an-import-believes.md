@@ -47,6 +47,9 @@ Its other refusals were kept: sites and redirects off the list, changed and forb
 An archive that answers every request for a file with the same page and the status 200, from the listing on, has replaced that file as far as anybody can tell. Reads are then refused as malformed,
 but a pipeline that takes any lines or bytes reads the page. The receipt has its size and checksum. The same holds for a proxy that cuts a reply with no length, and marks the cut as its end.
 
+An import that is resumed after an upgrade fetches its files again, though it stores no part twice. A task's name includes the release, since releases may cut a file differently.
+We keep that cost: a record of 0.5.0 may be of a file that was cut short or left out.
+
 ## A wrong guess
 
 The rewrite took the refusal of empty files for a guard against `HEAD` alone, and replaced it with a `GET`. Archives in trouble send empty bodies too.
