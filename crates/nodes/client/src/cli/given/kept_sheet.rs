@@ -95,7 +95,8 @@ fn check_same(given: &[PathBuf], folder: &Path, kept: &[&str]) -> anyhow::Result
             }
             _ => false,
         };
-        if !is_moved && shown != kept {
+        let is_unmoved = shown == kept && (!is_local || given.is_absolute());
+        if !is_moved && !is_unmoved {
             bail!("it names {shown} where the dataset has {kept}. {ADVICE}");
         }
     }
