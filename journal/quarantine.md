@@ -24,6 +24,9 @@ is decided, and drops the gateways' links, which makes every runner send an inve
 That job is only a suspect. A fault in the fleet's bookkeeping can strike just after an innocent job was visited. So the first panic costs a job nothing, which also suits causes that lay in soft state. Each later one
 adds five minutes to its pause, up to an hour. The job's outputs stay on the workers, and its submitter can cancel it.
 
+An independent check noticed two consequences that we had missed. The torture knew a panic only by an exit, so it now reads the coordinators' logs too. And a job that is set aside counted as one that nobody can run,
+which could have failed a job that waited for its room.
+
 ## What it leaves
 
 - A job with a lasting fault waits for an upgrade, and says so. It does not end by itself.

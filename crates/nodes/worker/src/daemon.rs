@@ -241,7 +241,11 @@ impl Daemon {
                 }
                 Err(error) if self.options.keep_running => {
                     let is_broken = matches!(error.downcast_ref(), Some(assay_runner::JoinError::Broken(_)));
-                    let pause = if is_broken { RESTART_AFTER } else { RETRY_AFTER };
+                    // The next start makes room.
+                    let is_full = error
+                        .downcast_ref()
+                        .is_some_and(|it: &std::io::Error| it.kind() == std::io::ErrorKind::StorageFull);
+                    let pause = if is_broken || is_full { RESTART_AFTER } else { RETRY_AFTER };
                     let (why, until) = (format!("{error:#}"), Instant::now() + pause);
                     self.blocked = Some(Blocked { why, invitation, until });
                 }
@@ -306,6 +310,14 @@ impl Daemon {
         self.settle_data_count();
         if !self.is_stopping() && (outcome.is_ok() || self.options.keep_running) {
             closed.kernels.await;
+        }
+        // No coordinator will tell it when those jobs have ended.
+        if outcome
+            .as_ref()
+            .is_err_and(|it| matches!(it.downcast_ref(), Some(assay_runner::JoinError::TurnedAway(_))))
+            && let Err(error) = self.folder.delete_job_data()
+        {
+            tracing::warn!(%error, "cannot delete the job data");
         }
         outcome
     }

@@ -262,7 +262,7 @@ impl WorkerFolder {
 
     /// Deletes all job data. The key stays, so the grid still knows the worker.
     pub fn delete_job_data(&self) -> io::Result<()> {
-        ["shelf", "scratch"].iter().try_for_each(|name| unless_absent(fs::remove_dir_all(self.0.join(name))))
+        assay_runner::delete_job_data(&self.0)
     }
 
     fn flag_path(&self, flag: FlagFile) -> PathBuf {

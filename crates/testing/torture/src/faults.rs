@@ -156,6 +156,17 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
+    /// A leader outlives a panic of its scheduler, which is a crash all the same.
+    pub async fn note_schedulers_panics(&self) -> Result<()> {
+        for node in self.coordinators.lock().await.iter() {
+            if node.log()?.contains("the scheduler has failed") {
+                let status = "its scheduler panicked".into();
+                self.grid.record.note(RecordedEvent::Exited { node: node.name.clone(), status });
+            }
+        }
+        Ok(())
+    }
+
     fn restart_if_crashed(&self, node: &mut Node) -> Result<()> {
         // A liar ends when its account is suspended, and some leave of their own accord.
         if node.liar.is_none()

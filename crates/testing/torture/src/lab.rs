@@ -81,6 +81,10 @@ impl LabManifest {
 }
 
 impl Node {
+    pub fn log(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(&self.log)?).into_owned())
+    }
+
     /// Takes a first backup of a node of the lab in `lab`, and starts it as a child of ours.
     pub async fn adopt(&mut self, lab: &Path, network: Option<&Network>) -> Result<()> {
         if let Some(network) = network {

@@ -98,6 +98,7 @@ pub async fn torture(
     }
     faults.expect_repair().await;
     clients.final_check().await;
+    faults.note_schedulers_panics().await?;
     faults.restart_crashed_nodes().await
 }
 

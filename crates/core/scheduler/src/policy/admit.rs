@@ -47,6 +47,9 @@ pub(crate) fn awaited_in_vain(state: &State, ledger: &Ledger) -> Option<Vec<JobI
     }
     // A worker that is paused or between coordinators counts. A job that is not active waits behind those that wait for it.
     let can_run = |job: &Job| {
+        if state.quarantine.contains(job.id) {
+            return true;
+        }
         // A task that is too large for the scratch space may be waiting for the very room that the waiting jobs have.
         state.jobs.get(&job.id).is_some_and(|it| !it.has_outgrown_scratch || ledger.have_stores_shrunk(job))
             && state.fleet.iter().any(|runner| !runner.is_notary() && runner.can_run(&job.pipeline))

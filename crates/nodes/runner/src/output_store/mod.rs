@@ -39,6 +39,7 @@ use self::{
 pub use self::{
     input_cache::{Arrival, InputCache},
     output::{HeldOutput, JobOutputs},
+    own_files::delete_job_data,
     writer::OutputWriter,
 };
 use crate::{Limits, error::StepError, programs::ProgramCache};
@@ -421,10 +422,12 @@ impl OutputStore {
     }
 
     fn new_file(&self, extension: &str, allocation: Allocation) -> Arc<RecordFile> {
-        RecordFile::new(
-            self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed))),
-            allocation,
-        )
+        loop {
+            let path = self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed)));
+            if !path.exists() {
+                return RecordFile::new(path, allocation);
+            }
+        }
     }
 }
 

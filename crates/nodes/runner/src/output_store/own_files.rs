@@ -6,6 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use super::record;
+
 pub const INDEX_SUFFIX: &str = ".index";
 
 /// The fetched pieces in `scratch`, and their indexes. The folder is made if there is none.
@@ -23,8 +25,24 @@ pub fn on_shelf(shelf: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let number = |name: &str| name.strip_suffix(".out").or(name.strip_suffix(".log"))?.parse().ok();
     let mut files: Vec<_> =
         files(shelf)?.into_iter().filter_map(|(name, path)| Some((number(&name)?, path))).collect();
+    files.retain(|(_, path)| record::may_be_ours(path).unwrap_or(false));
     files.sort();
     Ok(files)
+}
+
+/// Deletes the job data of the runner in `dir`, which must not be running. A link is left as it is.
+pub fn delete_job_data(dir: &Path) -> io::Result<()> {
+    let (scratch, shelf) = (dir.join("scratch"), dir.join("shelf"));
+    let is_there = |folder: &Path| folder.is_dir() && !folder.is_symlink();
+    if is_there(&scratch) {
+        in_scratch(&scratch)?.iter().try_for_each(fs::remove_file)?;
+        let _has_other_files = fs::remove_dir(scratch);
+    }
+    if is_there(&shelf) {
+        on_shelf(&shelf)?.iter().try_for_each(|(_, path)| fs::remove_file(path))?;
+        let _has_other_files = fs::remove_dir(shelf);
+    }
+    Ok(())
 }
 
 /// Behind a link even our kinds of name may be another program's, or another worker's.
@@ -60,6 +78,7 @@ mod tests {
             fs::write(disk.path().join(file), "the only copy").unwrap();
             std::os::unix::fs::symlink(&disk, dir.path().join(folder)).unwrap();
             let refusal = OutputStore::open(dir.path(), &Limits::worker()).err();
+            delete_job_data(dir.path()).unwrap();
             assert!(disk.path().join(file).exists(), "{folder}");
             assert!(refusal.unwrap().to_string().contains("Remove the link"));
         }
@@ -69,12 +88,20 @@ mod tests {
     #[test]
     fn files_that_no_runner_would_have_named_so_are_kept() {
         let dir = tempfile::tempdir().unwrap();
-        let own = ["scratch/thesis.tex", "scratch/book.index", "scratch/photos/beach.jpg", "shelf/2026.pdf"];
+        let own = [
+            "scratch/thesis.tex",
+            "scratch/book.index",
+            "scratch/photos/beach.jpg",
+            "shelf/2026.pdf",
+            "shelf/0.log",
+        ];
         for path in own.map(|file| dir.path().join(file)) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, "the only copy").unwrap();
         }
-        drop(OutputStore::open(dir.path(), &Limits::worker()).unwrap());
-        assert_eq!(own.map(|file| dir.path().join(file).exists()), [true; 4]);
+        let store = OutputStore::open(dir.path(), &Limits::worker()).unwrap();
+        drop(store.new_file("log", store.disk.allocate_unchecked(0)));
+        delete_job_data(dir.path()).unwrap();
+        assert_eq!(own.map(|file| dir.path().join(file).exists()), [true; 5]);
     }
 }

@@ -141,6 +141,15 @@ pub fn scan(path: &Path) -> io::Result<impl Iterator<Item = (RecordHeader, u64)>
     Ok(std::iter::from_fn(next).fuse())
 }
 
+/// Whether a file is empty, or begins with a length that a header can have. That holds for one that a crash has torn, and for no text.
+pub fn may_be_ours(path: &Path) -> io::Result<bool> {
+    let (mut file, mut length) = (File::open(path)?, [0; size_of::<u32>()]);
+    if file.metadata()?.len() > 0 {
+        file.read_exact(&mut length)?;
+    }
+    Ok(u32::from_le_bytes(length) as usize <= HEADER_BYTES_MAX)
+}
+
 /// A file of records. It outlives the process, unless all its outputs have been retired.
 pub struct RecordFile {
     path: PathBuf,
