@@ -175,6 +175,22 @@ fn read_datasets_and_close_uploads(grid: &mut Grid) -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_sample_keeps_the_key_of_0_5_0_until_the_next_format_is_active() -> Result<()> {
+    let mut grid = Grid::empty()?;
+    unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;
+    grid.start_trusted_nodes()?;
+    fs::write(grid.dir.path().join("sheet.csv"), "sample,file\nann,2.fq\n")?;
+    let printed = grid.run("job submit --samples sheet.csv")?;
+
+    let path = grid.dir.path().join("2.fq").canonicalize()?;
+    let files = vec![(path.display().to_string(), Some(path.metadata()?.len()))];
+    let request = (None::<String>, "ann", files, (31u32, 2u64), "[None, None, None]");
+    let key = assay_commitment::Hash::of_value("assay sample", &request);
+    assert_eq!(printed, format!("ann\t{}", grid.run(&format!("job submit --key {key} 2.fq"))?));
+    Ok(())
+}
+
 fn assay() -> Assay {
     Assay::at(env!("CARGO_BIN_EXE_assay"))
 }

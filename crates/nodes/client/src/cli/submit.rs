@@ -102,7 +102,8 @@ impl Submit {
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let identity = Identity { key, name: self.name.clone(), resume };
-        let (client, id, is_earlier) = self.upload(grid, catalog, &self.sheet, &self.files, identity).await?;
+        let (client, id, is_earlier) =
+            self.upload(grid, catalog, self.kmer_planner()?, &self.sheet, &self.files, identity).await?;
         if is_earlier {
             eprintln!("{}", fate_of_earlier(&client, id).await);
         } else if self.wait {
@@ -121,11 +122,12 @@ impl Submit {
         &self,
         grid: &GridArgs,
         catalog: &dyn Catalog,
+        kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
         Identity { key, name, resume }: Identity,
     ) -> anyhow::Result<(Client, JobId, bool)> {
-        let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
+        let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?;
         let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;

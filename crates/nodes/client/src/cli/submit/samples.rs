@@ -9,16 +9,17 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use assay_api::{Acknowledged, signed_url::without_signature};
+use assay_api::{Acknowledged, ClusterStatus, KeyUse, signed_url::without_signature};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_program::Catalog;
 use assay_sandbox::SampleSheet;
+use assay_tidewater::Params;
 use serde::Serialize;
 
 use super::{Identity, Submit};
 use crate::{
-    Client, Error, InputSource, JobPlanner,
+    Client, Error, InputSource, JobPlanner, TidewaterPlanner,
     cli::{
         connect::GridArgs,
         dataset,
@@ -35,6 +36,8 @@ use crate::{
     submit::is_conflict,
 };
 
+/// Once this format is active, every coordinator can say what a key has made.
+const KEYS_SHOWN_SINCE_FORMAT: u32 = 5;
 const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
 
 /// A sample's key is in use, and the grid cannot tell that this is the same request. That must not hold up the other samples.
@@ -150,41 +153,62 @@ impl Submit {
         input: &InputSource,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
-        let upload = async |files: &[PathBuf], key: Hash| {
-            let identity = Identity { key: key.to_string(), name: Some(name.into()), resume: RESUME.into() };
-            Box::pin(self.upload(grid, catalog, &SheetArgs { samples: None }, files, identity)).await
-        };
+        // A job that was not told the encoding has read Phred+33. A later sample may make the user say so.
+        let quality_offset = planner.params.quality_offset.filter(|&offset| offset != 33);
+        let (params, choices) = (Params { quality_offset, ..planner.params }, planner.choices());
         let by_paths = |files: &[PathBuf]| {
             let files: Vec<_> = files.iter().map(|file| describe(file)).collect();
-            Hash::of_value("assay sample", &(&self.key, name, files, planner.params, planner.choices()))
+            Hash::of_value("assay sample", &(&self.key, name, files, params, &choices)).to_string()
         };
         let mut sorted = rows.to_vec();
         sorted.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
-        for files in [rows, &sorted] {
-            match client.key_use(&by_paths(files).to_string()).await {
-                Ok(None) => {}
-                Ok(Some(_)) => return upload(files, by_paths(files)).await.map_err(under_used_key),
-                Err(Error::Refused(_)) => return upload(files, by_paths(files)).await,
-                Err(error) => return Err(error.into()),
+        let bare: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
+        let by_names =
+            Hash::of_value("assay sample in any folder", &(&self.key, name, bare, params)).to_string();
+        let keys = [by_paths(rows), by_paths(&sorted), by_names];
+        let (key, earlier) = choose_key(&client, &keys).await?;
+        let as_before = match earlier.filter(|earlier| earlier.files.is_some()) {
+            Some(job) => {
+                TidewaterPlanner { params: Params::from_json(&job.draft.program.params)?, ..planner }
             }
-        }
-        let files: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
-        let key = Hash::of_value("assay sample in any folder", &(&self.key, name, files, planner.params));
-        let refusal = match upload(&sorted, key).await {
+            None => planner,
+        };
+        let upload = async |key: &String, planner| {
+            let identity = Identity { key: key.clone(), name: Some(name.into()), resume: RESUME.into() };
+            let files = if *key == keys[0] { rows } else { &sorted };
+            Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity)).await
+        };
+        let refusal = match upload(key, as_before).await {
             // Another study may have taken the key while this sample was being sent.
-            Err(refusal) if is_conflict(&refusal) && client.key_use(&key.to_string()).await?.is_some() => {
-                refusal
-            }
+            Err(refusal) if is_conflict(&refusal) && client.key_use(key).await?.is_some() => refusal,
             outcome => return outcome,
         };
-        if input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
+        if *key != keys[2] || input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
             return Err(under_used_key(refusal));
         }
         eprintln!(
             "warning: a job called {name} has other reads or options, so this is a second of that name."
         );
-        upload(&sorted, by_paths(&sorted)).await
+        upload(&keys[1], planner).await
     }
+}
+
+/// The first of a sample's keys that is in use, or else the last. While some coordinator may be unable to say, only the oldest is
+/// safe, since a repeat through that one would not find any other.
+async fn choose_key<'a>(
+    client: &Client,
+    keys: &'a [String; 3],
+) -> Result<(&'a String, Option<KeyUse>), Error> {
+    let [oldest, _, newest] = keys;
+    for key in keys {
+        match client.key_use(key).await {
+            Ok(None) => {}
+            Err(Error::Refused(_)) => return Ok((oldest, None)),
+            earlier => return Ok((key, earlier?)),
+        }
+    }
+    let format = client.get::<ClusterStatus>("/v1/cluster").await?.format;
+    Ok((if format < KEYS_SHOWN_SINCE_FORMAT { oldest } else { newest }, None))
 }
 
 fn under_used_key(error: anyhow::Error) -> anyhow::Error {

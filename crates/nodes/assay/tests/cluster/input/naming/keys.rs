@@ -111,6 +111,15 @@ fn a_sample_finds_the_job_of_the_key_that_release_0_5_0_gave_it() {
 }
 
 #[test]
+fn saying_that_qualities_are_phred_33_counts_no_sample_again() {
+    let scene = Scene::new(1);
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,s3://lab/b.fq\n");
+    let submit = "assay job submit --min-quality 20 --samples sheet.csv";
+    let first = scene.run(submit);
+    assert_eq!(scene.run(&format!("{submit} --quality-offset 33")), first);
+}
+
+#[test]
 fn a_source_is_cut_as_by_the_release_that_opened_its_upload() {
     let scene = Scene::new(1);
     scene.write("a.fq", &seeded::fastq(1, 2000));
