@@ -6,4 +6,4 @@
 - **Fix:** A ledger whose name is damaged is set aside like any damaged ledger, and the coordinator joins afresh. A lone one stops, and says that the notary has a copy of the file.
   Keeping the ledger and joining whoever is at work would have let an abandoned history in.
 - **Test:** `a_restored_grids_host_catches_up_from_an_abandoned_backup_and_from_a_damaged_name`.
-- **Cost:** The ledger is copied again.
+- **Cost:** The ledger is copied again. A file that is missing still means `original`, since a grid that was never restored has none.

@@ -68,6 +68,10 @@ impl Bucket {
     ) -> io::Result<()> {
         let runtime = Handle::current();
         let volume = Arc::new(Volume::in_bucket(runtime.block_on(self.connect())?));
+        let not_found = |path: &ObjectPath| io::Error::other(format!("the server does not find {path}"));
+        let stamp =
+            runtime.block_on(volume.read_stamp())?.ok_or_else(|| not_found(&stamp::FILE_NAME.into()))?;
+        save(stamp::FILE_NAME, stamp.len() as u64, &mut &stamp[..])?;
         let mut read = |path: &ObjectPath| -> io::Result<bool> {
             let found = match runtime.block_on(volume.objects.get(path)) {
                 Err(object_store::Error::NotFound { .. }) => return Ok(false),
@@ -75,8 +79,9 @@ impl Bucket {
             };
             let mut object =
                 Object { bytes: found.meta.size, chunks: found.into_stream().err_into().boxed() };
-            if let Some(key) = Key::from_path(path.as_ref()) {
-                object = object.verified(key);
+            match Key::from_path(path.as_ref()) {
+                Some(key) => object = object.verified(key),
+                None => runtime.block_on(volume.check_is_listed_as(path, object.bytes))?,
             }
             let mut contents = SyncIoBridge::new(StreamReader::new(object.chunks));
             save(path.as_ref(), object.bytes, &mut contents)?;
@@ -84,11 +89,6 @@ impl Bucket {
             io::copy(&mut contents, &mut io::sink())?;
             Ok(true)
         };
-        let not_found = |path: &ObjectPath| io::Error::other(format!("the server does not find {path}"));
-        let stamp = stamp::FILE_NAME.into();
-        if !read(&stamp)? {
-            return Err(not_found(&stamp));
-        }
         let mut jobs =
             BTreeMap::from_iter(runtime.block_on(volume.jobs())?.into_iter().map(|job| (job, Vec::new())));
         states.iter().for_each(|(job, state)| jobs.entry(*job).or_default().push(state));

@@ -112,7 +112,7 @@ impl Pack {
     /// Takes the index of a later scan of the same file. That may lack what has been damaged, and have what could not be read before.
     pub fn update(&mut self, mut later: Self) {
         later.disowned = std::mem::take(&mut self.disowned);
-        later.spans.retain(|name, _| self.spans.contains_key(name) || !later.disowned.contains(name));
+        later.spans.retain(|name, _| !later.disowned.contains(name));
         *self = later;
     }
 
@@ -163,6 +163,7 @@ impl Pack {
             file.set_len(start).ok();
             self.disowned.extend(names);
         })?;
+        spans.iter().for_each(|(name, _)| _ = self.disowned.remove(name));
         self.spans.extend(spans);
         Ok(())
     }
@@ -360,6 +361,12 @@ mod tests {
         assert_eq!(Vec::from_iter(pack.names()), [unread]);
         pack.retain(|_| true, &DiskReserve::default()).unwrap();
         assert!(open(&dir).holds(unread));
+
+        // Once it is saved again, it outlasts a scan that misses it.
+        add(&mut pack, &objects[0]);
+        pack.spans.clear();
+        pack.update(open(&dir));
+        assert!(pack.holds(garbage));
     }
 
     #[tokio::test(start_paused = true)]

@@ -52,6 +52,21 @@ fn an_object_that_is_listed_is_missing_only_at_the_buckets_own_word() {
 }
 
 #[test]
+fn no_page_is_saved_as_a_stamp_or_a_finalization_record() {
+    let (s3, endpoint) = serve();
+    block_on(open(&endpoint));
+    s3.lock().unwrap().objects.insert(format!("{JOB}/finalized/record"), "record".into());
+    let cases: [RequestFilter; 2] = [
+        |verb, key| verb == "GET" && key == stamp::FILE_NAME,
+        |verb, key| verb == "GET" && key.ends_with("record"),
+    ];
+    for gets_page in cases {
+        s3.lock().unwrap().gets_page = Some(gets_page);
+        assert!(incoming::read_all(&endpoint).unwrap_err().to_string().contains("not the bucket's own"));
+    }
+}
+
+#[test]
 fn a_page_is_no_damaged_stamp() {
     let (s3, endpoint) = serve();
     let (store, later) = (block_on(open(&endpoint)), stamp::encode(99));
