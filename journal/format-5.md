@@ -12,6 +12,7 @@
 | [What is older than a cold start is remembered](bugs/deletion-outlives-confirmation.md) | Open. |
 | [Datasets and pins count against the ledger's bounds](bugs/dataset-list-freezes-coordinators.md) | The list is cheap, and their number is unbounded. |
 | [Lost input has an alert of its own](bugs/lost-dataset-blames-result.md) | Open where the job has a result. |
+| [Repeating `--keep-input` overtakes a deletion](bugs/late-delete-undoes-keep-input.md) | Open. |
 | Reading a dataset back begins its retention period afresh | It does not. |
 
 ## Options
@@ -40,5 +41,5 @@ A panic in the ledger would stop every coordinator at every start. The fuzz targ
 
 Sizes already saturate, and so end in a refusal for room or quota. Sums of points did not. They come with a finalization, which cannot be refused, so they now wrap explicitly, as release builds always did.
 
-The search found one overflow, in try 189,899: a grant for an output of exabytes, on disks of petabytes. It now saturates (`the_largest_output_on_the_largest_disk_overflows_no_grant`). A notary asks only for what it has proven, so no real log has that.
+The search found one overflow, in try 189,899: a grant for an output of exabytes, on disks of petabytes. It now saturates (`the_largest_output_on_the_largest_disk_overflows_no_grant`). A notary asks only for what it has proven, so no real log has that. After the fix, 1.5 million tries passed.
 Our first seed also panicked, with a job that waited for room in format 2. No leader can log that, since it migrates first, and so the target does the same.

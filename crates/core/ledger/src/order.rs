@@ -271,9 +271,11 @@ impl Ledger {
             self.edits.taken_up.insert(id);
         }
         // Whoever names a dataset wants it kept, which overtakes a deletion that is still on its way.
-        let read = self.datasets_read_by(&action);
+        let read = self.datasets_wanted_by(&action);
         let outcome = self.act(action, changes);
-        for name in read.into_iter().filter(|_| matches!(outcome, Outcome::Opened(_) | Outcome::Done)) {
+        // Even an order that is refused shows that, but format 4 did not count it.
+        let counts = self.format() >= 5 || matches!(outcome, Outcome::Opened(_));
+        for name in read.into_iter().filter(|_| counts) {
             if self.format() >= 5 {
                 self.edits.taken_up.extend(self.kept_input(name).map(|kept| kept.job));
             }
@@ -284,9 +286,13 @@ impl Ledger {
         outcome
     }
 
-    fn datasets_read_by(&self, action: &Action) -> Vec<DatasetName> {
+    fn datasets_wanted_by(&self, action: &Action) -> Vec<DatasetName> {
         match action {
-            Action::Begin(_, terms) => terms.datasets.clone(),
+            Action::Begin(upload, terms) => {
+                let earlier = self.id_of_key(&upload.owner, &upload.key).and_then(|id| self.job(id)?.dataset);
+                let kept_again = earlier.filter(|_| terms.keeps_input && self.format() >= 5);
+                terms.datasets.iter().copied().chain(kept_again).collect()
+            }
             Action::KeepUpload(id) if self.format() >= 5 => {
                 Vec::from_iter(self.closed_input(*id).map(|it| it.name))
             }

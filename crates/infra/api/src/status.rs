@@ -161,6 +161,9 @@ pub struct Activity {
     /// The notaries say that no copy is left of some file of this job's result, or while it runs, of its input. A backup may bring it back.
     #[serde(default)]
     pub data_lost: bool,
+    /// Likewise, of some part of the job's [dataset](JobStatus::dataset).
+    #[serde(default)]
+    pub dataset_lost: bool,
     /// The names of the roster's notaries that are offline or not ready. It is empty once the job has ended.
     #[serde(default)]
     pub notaries_absent: Vec<String>,

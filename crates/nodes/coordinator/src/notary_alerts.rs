@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Mutex, time::Instant};
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::Ledger;
+use assay_ledger::{Job, Ledger};
 use assay_protocol::{Fate, Trouble};
 
 use crate::params::ALERT_LIFETIME;
@@ -58,6 +58,12 @@ impl NotaryAlerts {
         let is_lost =
             |&id: &JobId| is_in(&self.lost_input, id) || is_in(&self.lost, id) && has_only_input(id);
         ledger.closed_input(job).is_some_and(|input| input.includes.iter().chain([&job]).any(is_lost))
+    }
+
+    /// Whether a part is lost of the dataset as which the job's input is kept.
+    pub fn has_lost_dataset(&self, ledger: &Ledger, job: &Job) -> bool {
+        let kept = job.dataset.and_then(|name| ledger.kept_input(name).ok());
+        kept.is_some_and(|kept| self.has_lost_input(ledger, kept.job))
     }
 
     /// Some of the jobs of which notaries have files, and this ledger knows nothing.

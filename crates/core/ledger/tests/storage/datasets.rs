@@ -147,3 +147,15 @@ fn datasets_count_against_their_owners_share_of_the_ledger_with_all_that_they_in
     });
     assert!(matches!(refusal, Some(Outcome::Refused(Refusal::SubmitterFull { .. }))), "{refusal:?}");
 }
+
+#[test]
+fn a_late_deletion_spares_a_dataset_whose_submission_was_repeated_since() {
+    for fingerprint in [Hash([0; 32]), Hash([1; 32])] {
+        let mut grid = Grid::new();
+        let name = grid.keep(1, &[], &[1]);
+        let late = grid.draft(Action::DeleteDataset(name));
+        let again = Upload { fingerprint, ..grid.upload(2, "1", 0) };
+        grid.order(Action::Begin(again.into(), Terms { keeps_input: true, ..Terms::default() }));
+        assert_eq!(grid.apply(late), Outcome::Refused(Refusal::Overtaken));
+    }
+}

@@ -112,7 +112,8 @@ fn a_lost_part_marks_the_datasets_that_have_it_and_no_result() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
     let reads = [Reads::new("100K", 5), Reads::new("100K", 6)];
     let [old, new] = reads.each_ref().map(|reads| reads.file.display());
-    let first = run(&cluster, &format!("--keep-input {old}"));
+    let keep_first = format!("--keep-input --key first {old}");
+    let first = run(&cluster, &keep_first);
     let both = run(&cluster, &format!("--keep-input dataset:{} {new}", first.dataset.unwrap()));
     let sound = run(&cluster, &format!("--keep-input {new}"));
     cluster.kill("notary-0");
@@ -126,5 +127,8 @@ fn a_lost_part_marks_the_datasets_that_have_it_and_no_result() {
         let row = list.lines().find(|row| row.contains(&job.id.to_string())).unwrap();
         assert_eq!(row.contains("DATA IS LOST"), is_lost, "{list}");
         assert!(!cluster.status(job.id).unwrap().activity.data_lost);
+        let status = cluster.command(["job", "status", &job.id.to_string()]).succeed().unwrap();
+        assert_eq!(status.contains(&format!("{} (DATA IS LOST)", job.dataset.unwrap())), is_lost);
     }
+    assert!(refusal(&cluster, &format!("job submit {keep_first}")).contains("is lost"));
 }

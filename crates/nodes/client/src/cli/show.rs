@@ -139,7 +139,8 @@ pub fn status(status: &JobStatus) -> String {
         input(&status.input)
     );
     if let Some(dataset) = status.dataset.filter(|_| !status.dataset_deleted) {
-        about += &format!("\nkept as\tdataset:{dataset}");
+        let alarm = if status.activity.dataset_lost { " (DATA IS LOST)" } else { "" };
+        about += &format!("\nkept as\tdataset:{dataset}{alarm}");
     }
     if !status.parents.is_empty() {
         about += &format!("\nreads\t{}", count(status.parents.len() as u64, "earlier result"));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_api::{Cause, Dataset, DatasetContents, JobInput, Problem, Room};
 use assay_dataflow::{DatasetName, ProgramRef};
-use assay_ledger::{Action, ClosedInput, INCLUDED_MAX, KeptInput, Ledger};
+use assay_ledger::{Action, ClosedInput, INCLUDED_MAX, Job, KeptInput, Ledger};
 use assay_program::{Catalog, InputUse};
 use axum::{
     Json,
@@ -78,6 +78,22 @@ pub async fn delete(State(shared): Api, submitter: Submitter, Path(id): Path<Str
     };
     submitter.order(&shared, Action::DeleteDataset(name)).await?;
     Ok(Json(()))
+}
+
+/// Fails if the job's input was kept, and can no longer be read.
+pub(super) fn check_is_still_kept(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<(), Problem> {
+    let fate = if ledger.deleted_dataset(job).is_some() {
+        "has been deleted or has expired"
+    } else if shared.notary_alerts.has_lost_dataset(ledger, job) {
+        "is lost"
+    } else {
+        return Ok(());
+    };
+    let why = format!(
+        "this key has made job {}, whose dataset {fate}. To keep the input again, use another key",
+        job.id
+    );
+    Err(Cause::Conflict.because(why))
 }
 
 /// Fails unless the caller may have `reader` read these datasets, and they were packed in a way that gives its right result.

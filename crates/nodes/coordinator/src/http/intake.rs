@@ -76,12 +76,8 @@ pub async fn open(
         (draft, None, None)
     } else {
         let ledger = auth::read(&shared).await?;
-        if let Some(name) = ledger.job(id).and_then(|job| ledger.deleted_dataset(job)).filter(|_| keeps_input)
-        {
-            return Err(Cause::Conflict.because(format!(
-                "this key has made job {id}, whose dataset {name} has been deleted or has expired. To keep the input \
-                 again, use another key"
-            )));
+        if let Some(job) = ledger.job(id).filter(|_| keeps_input) {
+            datasets::check_is_still_kept(&shared, &ledger, job)?;
         }
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));

@@ -80,6 +80,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
         data_lost: has_lost_data(job, shared),
+        dataset_lost: shared.replica.peek(|ledger| shared.notary_alerts.has_lost_dataset(ledger, job)),
         waits_for_turn: false,
         waits_for_memory: soft.outage.as_ref().is_some_and(|outage| {
             outage.is_from_notary && outage.error.kind == assay_protocol::FailureKind::OutOfMemory

@@ -40,7 +40,7 @@ pub(super) async fn confirm_datasets(shared: &Shared, ledger: &Ledger, upload: J
         shared.input_questions.ask(stored_under, &input.parts).await.map_err(|problem| {
             match problem.cause {
                 Cause::Lost => Cause::Lost.because(format!(
-                    "a part of dataset {} was lost with the disks that held it; submit its files again",
+                    "a part of dataset {} was lost with the disks that held it; submit its files again, under a new key",
                     input.name
                 )),
                 _ => problem,
