@@ -26,6 +26,15 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 5. Costs follow the work, and not the number of [workers](large-fleets.md) or [notaries](many-notaries.md).
 6. A result of any size can be [compacted](unitigs.md), [merged](merges.md) and [queried](lookups.md).
 
+## The rules of 0.6.0
+
+1. A status of 200 proves nothing, [from a bucket](bucket-evidence.md) or [from an archive](what-an-import-believes.md), and [an import's cost is bounded](import-costs.md).
+2. [Deleting takes a positive answer](deleting-after-a-restore.md), and [revocations outlast a restore](revocations.md). [Some things no restore can keep](limits-of-restores.md).
+3. [Input is one ordered list](one-list-of-input.md), and [a request is known by its contents](requests-by-content.md).
+4. [An ambiguous encoding is refused](quality-encodings.md). [Some cuts cannot be seen](unseen-cuts.md).
+5. [The ledger checks owners, in a new format](format-5.md), and [one job's panic stops no other](quarantine.md).
+6. [Each admitted hole has been judged](admitted-holes.md).
+
 [Our worst guesses](wrong-guesses.md) had one thing in common. Each bug that was found has a file in [`bugs/`](bugs/README.md). Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
 
 ## All decisions
@@ -174,6 +183,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [twenty-terabytes](runs/twenty-terabytes.md) | 1, 4 and 20 TB on real machines, and what each run broke. |
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |
+| [sixth-release](runs/sixth-release.md) | Mending the losses and wrong answers of 0.5.0: what the checks found before and after, and the leads that are left. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |

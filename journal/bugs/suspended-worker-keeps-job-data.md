@@ -4,5 +4,5 @@
 - **How it showed:** 5 MB stayed through a cancellation and two restarts.
 - **Cause:** Only a coordinator said when to delete, and a suspended worker has no session.
 - **Fix:** A worker that the grid turns away deletes its job data.
-- **Test:** [`suspended-worker-keeps-job-data`](../../tests/known-bugs/suspended-worker-keeps-job-data).
+- **Test:** [`job-data-is-stranded --suspended`](../../tests/known-bugs/job-data-is-stranded).
 - **Cost:** After a pardon, its outputs are made again.

@@ -180,15 +180,15 @@ fn a_restarted_coordinator_keeps_no_places_for_workers_that_have_moved_to_others
 
 #[test]
 fn a_worker_with_a_data_cap_frees_the_disk_that_its_job_has_filled() {
-    play("full-disk-strands-capped-worker", None);
+    play("job-data-is-stranded --restarted", None);
 }
 
 #[test]
 fn a_worker_that_is_turned_away_deletes_its_job_data() {
-    play("suspended-worker-keeps-job-data", None);
+    play("job-data-is-stranded --suspended", None);
 }
 
 #[test]
 fn a_running_worker_that_cannot_save_its_count_frees_the_disk() {
-    play("full-disk-blocks-running-worker", None);
+    play("job-data-is-stranded --running", None);
 }

@@ -117,12 +117,12 @@ fn a_reply_that_nothing_vouches_for_is_not_believed_until_another_agrees() {
     let (site, cluster) = Site::with_grid(&reads);
     let file = fs::read(&reads.file).unwrap();
     let first_record_bytes = file.split_inclusive(|&byte| byte == b'\n').take(4).map(<[u8]>::len).sum();
-    let change_first_download = |change: fn(&mut Reply, usize)| {
+    let change_first_download = |end: BodyEnd, change: fn(&mut Reply, usize)| {
         let file = file.clone();
         let mut downloads = 0..;
         site.set(move |request, reply| {
-            *reply = Reply { body: file.clone(), end: BodyEnd::Close, ..Reply::empty(200) };
-            if request.range.is_some() {
+            *reply = Reply { body: file.clone(), end, ..Reply::empty(200) };
+            if request.range.is_some() && matches!(end, BodyEnd::Close) {
                 reply.end = BodyEnd::Length;
             }
             if !request.is_head && request.range.is_none() && downloads.next() == Some(0) {
@@ -130,9 +130,17 @@ fn a_reply_that_nothing_vouches_for_is_not_believed_until_another_agrees() {
             }
         });
     };
-    change_first_download(|reply, record_bytes| reply.cut_after = Some(record_bytes));
+    change_first_download(BodyEnd::Close, |reply, record_bytes| reply.cut_after = Some(record_bytes));
     reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
-    change_first_download(|reply, record_bytes| reply.body.rotate_left(record_bytes));
+    change_first_download(BodyEnd::Close, |reply, record_bytes| reply.body.rotate_left(record_bytes));
+    assert!(refusal(&cluster, &[&site.urls()[1]]).contains("it has changed"));
+    // In chunks, not even its size is known.
+    change_first_download(BodyEnd::LastChunk, |reply, record_bytes| reply.body.truncate(record_bytes));
+    match cluster.submit([&site.urls()[1]]) {
+        Ok(job) => _ = reads.expect_result(&cluster, job),
+        Err(refused) => assert!(format!("{refused:#}").contains("it has changed"), "{refused:#}"),
+    }
+    change_first_download(BodyEnd::LastChunk, |reply, record_bytes| reply.body.rotate_left(record_bytes));
     assert!(refusal(&cluster, &[&site.urls()[1]]).contains("it has changed"));
 }
 
