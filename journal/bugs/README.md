@@ -23,9 +23,11 @@ A limit was also often written into the documents where a few lines would have m
 |---|---|
 | [abandoned-backup-wins](abandoned-backup-wins.md) | One host's backup from a history that had been given up replaced the others' ledger |
 | [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
+| [accented-metadata-hangs-import](accented-metadata-hangs-import.md) | An accented letter in an object's metadata kept its import waiting for ever |
 | [acknowledgement-frequency](acknowledgement-frequency.md) | Could a hostile peer crash a worker through QUIC's request for fewer acknowledgements? |
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
+| [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
 | [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
 | [answer-from-before-a-restore](answer-from-before-a-restore.md) | An answer from before a restore could convict its honest signer |
 | [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
@@ -42,11 +44,15 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-of-a-restored-store](backup-of-a-restored-store.md) | A restored store was saved before it had caught up |
 | [backup-of-an-empty-disk](backup-of-an-empty-disk.md) | A backup was "complete" with a notary that had nothing yet |
 | [backup-outlasts-two-stores](backup-outlasts-two-stores.md) | Disks that were replaced during a backup did not get back what it needed |
+| [backup-saves-damaged-file](backup-saves-damaged-file.md) | A backup of disks saved a damaged file, and was called complete |
+| [backup-saves-damaged-ledger](backup-saves-damaged-ledger.md) | A backup with a damaged ledger was called complete |
 | [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
+| [bad-folder-keeps-notary-down](bad-folder-keeps-notary-down.md) | One folder that could not be read kept a notary from starting |
 | [ballast-let-go-too-late](ballast-let-go-too-late.md) | A coordinator exited on a full disk before it let go of its ballast |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
+| [bam-masked-as-phred-64](bam-masked-as-phred-64.md) | BAM was masked as Phred+64 |
 | [bam-refused-by-quota](bam-refused-by-quota.md) | A BAM file with large tags was refused for a quota that it fitted |
 | [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
 | [blanks-at-line-ends-lose-kmers](blanks-at-line-ends-lose-kmers.md) | Blanks at the ends of lines lost k-mers |
@@ -61,9 +67,14 @@ A limit was also often written into the documents where a few lines would have m
 | [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
 | [bucket-loses-some-writes](bucket-loses-some-writes.md) | Each write that a fast bucket lost held its job up for longer than the last |
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
+| [bucket-replies](bucket-replies.md) | A notary did not start on a server without `DeleteObjects` |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
 | [bucket-stays-lost](bucket-stays-lost.md) | A job that was put back into the bucket was called lost for up to an hour more |
+| [bucket-tls-error-hides-cause](bucket-tls-error-hides-cause.md) | A bucket's bad certificate was reported as an outage with no cause |
+| [busy-worker-locked-out](busy-worker-locked-out.md) | A busy worker could never join again |
+| [cache-confuses-result-with-part](cache-confuses-result-with-part.md) | A notary could take a result's file for an equal part that was deleted |
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
+| [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
 | [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
@@ -73,9 +84,11 @@ A limit was also often written into the documents where a few lines would have m
 | [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
 | [closing-connections-exhaust-memory](closing-connections-exhaust-memory.md) | A stranger could fill a worker's memory with connections that were closing |
 | [cold-backup-unpack](cold-backup-unpack.md) | The runbook's steps found nothing in its own cold backup, and no ledger once every host had retired |
+| [comment-swallows-header](comment-swallows-header.md) | A FASTA comment swallowed the next record's header |
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
+| [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal can wait 30 s on a connection that was dropped in silence |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
@@ -83,16 +96,34 @@ A limit was also often written into the documents where a few lines would have m
 | [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
 | [cut-off-notary-keeps-its-run](cut-off-notary-keeps-its-run.md) | A notary that workers could not reach kept its run, and every mapper was made five times over |
 | [cut-off-notary-shows-as-ready](cut-off-notary-shows-as-ready.md) | A notary that workers could not reach showed as ready, and made jobs several times slower |
+| [cut-off-pc-stops-job-in-passes](cut-off-pc-stops-job-in-passes.md) | One PC that is partly cut off stops a job in passes |
+| [damaged-copy-streamed-as-input](damaged-copy-streamed-as-input.md) | One damaged copy of a result was read as input |
+| [damaged-incarnation-keeps-host-out](damaged-incarnation-keeps-host-out.md) | One damaged byte in `INCARNATION` kept a coordinator out |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
 | [damaged-stamp-looks-newer](damaged-stamp-looks-newer.md) | A damaged `FORMAT` file passed for a later release's |
+| [dashboard-calls-stale-fleet-live](dashboard-calls-stale-fleet-live.md) | After a leader died, the dashboard called an empty fleet live |
+| [dashboard-shows-wrong-job](dashboard-shows-wrong-job.md) | The dashboard showed another job, and wrong states |
+| [dataset-and-files-other-root](dataset-and-files-other-root.md) | A pipeline on a dataset and more files did not give the root of its files |
+| [dataset-changes-pipeline-answer](dataset-changes-pipeline-answer.md) | A pipeline answered differently for a dataset than for its files |
+| [dataset-deleted-by-one-digit](dataset-deleted-by-one-digit.md) | A dataset could be deleted by one digit of its id |
+| [dataset-ignores-quality-offset](dataset-ignores-quality-offset.md) | A dataset that was masked in one encoding was counted in the other |
+| [dataset-job-key-refused](dataset-job-key-refused.md) | The key of a job on a dataset was refused once the dataset's own job had ended |
+| [dataset-list-freezes-coordinators](dataset-list-freezes-coordinators.md) | Listing datasets took every coordinator down |
+| [dataset-of-samples-unreadable](dataset-of-samples-unreadable.md) | A dataset with samples could never be read |
+| [dataset-read-out-of-order](dataset-read-out-of-order.md) | A pipeline read `dataset:ID` first, wherever it was given |
+| [dataset-unreadable-once-parent-forgotten](dataset-unreadable-once-parent-forgotten.md) | A dataset could not be read once its parent's status was forgotten |
+| [dead-disk-limits-bucket](dead-disk-limits-bucket.md) | A dead notary's disk limits a bucket |
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
+| [deleted-dataset-said-kept](deleted-dataset-said-kept.md) | A deleted dataset was still said to be kept |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
+| [deletion-outlives-confirmation](deletion-outlives-confirmation.md) | A deletion of unknown age outlived a cold start's confirmation |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
 | [download-limit-passed](download-limit-passed.md) | A volunteer's download limit could be passed, and a lower one held fully only after a restart |
+| [drain-ends-on-unread-copies](drain-ends-on-unread-copies.md) | A drain could end while the only good copy was on the disk that left |
 | [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
 | [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
 | [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
@@ -100,16 +131,28 @@ A limit was also often written into the documents where a few lines would have m
 | [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
 | [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
+| [empty-reply-drops-file](empty-reply-drops-file.md) | A file that an archive sent empty was left out of the job |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
+| [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
+| [error-page-empties-backup](error-page-empties-backup.md) | One error page left results out of a "complete" backup |
+| [error-page-ends-listing](error-page-ends-listing.md) | One error page ended a bucket's listing |
+| [error-page-taken-for-file](error-page-taken-for-file.md) | An error page was taken for a bucket's object, or discarded an upload |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
+| [failed-backup-restores-as-whole](failed-backup-restores-as-whole.md) | The output of a `backup-host -` that had failed was a well-formed backup |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
+| [failed-statfs-invents-room](failed-statfs-invents-room.md) | A failed `statfs` gave the store 9 EB of room |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
 | [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
+| [fasta-comments-read-as-bases](fasta-comments-read-as-bases.md) | The letters of a FASTA comment were counted as bases |
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
+| [fetch-discards-all-at-short-outage](fetch-discards-all-at-short-outage.md) | A fetch gave up in an outage of 20 s, and kept nothing |
+| [fetch-gives-up-at-cold-start](fetch-gives-up-at-cold-start.md) | A fetch gives up while a grid waits for its last host |
 | [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
 | [fetch-waits-on-dropped-connections](fetch-waits-on-dropped-connections.md) | A fetch took 30 s after the notaries' connections had been dropped in silence |
+| [fetched-pieces-outlive-job](fetched-pieces-outlive-job.md) | Fetched pieces stay on a PC after their job is deleted |
 | [few-accounts-slow-a-job](few-accounts-slow-a-job.md) | A few hostile accounts made a job six or seven times as slow |
+| [few-parts-grant-too-much](few-parts-grant-too-much.md) | An input of few parts deadlocks its job |
 | [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
 | [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |
 | [file-replaced](file-replaced.md) | A file that was replaced during its upload gave a mixture of both versions |
@@ -124,17 +167,24 @@ A limit was also often written into the documents where a few lines would have m
 | [four-hosts-restore-forks](four-hosts-restore-forks.md) | Of four restored coordinators, the last to start could stay out |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
 | [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
+| [full-disk-blocks-running-worker](full-disk-blocks-running-worker.md) | A running worker left its owner's disk full for an hour |
+| [full-disk-empties-mounted-scratch](full-disk-empties-mounted-scratch.md) | One fix deleted the files that another had saved |
 | [full-disk-keeps-moved-copies](full-disk-keeps-moved-copies.md) | A full disk did not give up the copies that had moved |
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
+| [full-disk-stops-coordinator](full-disk-stops-coordinator.md) | A quick copy of a file stopped a coordinator |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
+| [full-disk-strands-capped-worker](full-disk-strands-capped-worker.md) | A worker with a data cap filled its owner's disk, and never freed it |
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
+| [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
 | [greedy-kernel-fails-slowly](greedy-kernel-fails-slowly.md) | A module over the limit of memory was compiled again for every attempt |
 | [greedy-seal-upload-never-ends](greedy-seal-upload-never-ends.md) | An upload never ended if its seal took too much memory to compile |
 | [grown-folder-cannot-resume](grown-folder-cannot-resume.md) | An import ended when its folder gained an object |
+| [growth-keeps-dataset-copies](growth-keeps-dataset-copies.md) | After `add-host`, a dataset's surplus copies deadlock a job |
 | [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
 | [histories-look-alike](histories-look-alike.md) | A coordinator could take another history for its own in silence |
+| [honest-pipeline-spends-its-caps](honest-pipeline-spends-its-caps.md) | An honest pipeline spends every account's cap on passed pieces |
 | [huge-input-parts-refused](huge-input-parts-refused.md) | 20 TB of gzip was cut into parts that no notary takes |
 | [hung-leader-grows-log](hung-leader-grows-log.md) | A leader whose disk hung grew its log without bound |
 | [hung-notary-costs-outputs](hung-notary-costs-outputs.md) | Beside a notary whose disk hung, honest workers' outputs were made again without need |
@@ -142,72 +192,89 @@ A limit was also often written into the documents where a few lines would have m
 | [import-forbidden-object](import-forbidden-object.md) | One object that could not be read made an import wait for ever |
 | [import-memory](import-memory.md) | An import of `zstd --long` files took a notary well beyond 3 GB |
 | [import-never-ends](import-never-ends.md) | An import from a slightly flaky archive never ended |
+| [import-of-long-records-memory](import-of-long-records-memory.md) | One import task took 1.1 GB in plain use, and 3 GB on request |
+| [import-records-escape-quota](import-records-escape-quota.md) | Import records filled the notaries' disks, past any quota |
 | [import-resumed-after-growth](import-resumed-after-growth.md) | After a notary was added, the same import gave other parts |
 | [incoming-on-another-disk](incoming-on-another-disk.md) | A notary exited at each start if `incoming` was another disk |
+| [inflated-size-returns](inflated-size-returns.md) | A liar's size came back with each inventory |
+| [interrupted-restore-stalls-job](interrupted-restore-stalls-job.md) | An interrupted restore's draft is granted to jobs |
 | [j2-lost-piece-tables](j2-lost-piece-tables.md) | After its piece tables were lost, a job made every mapper five times over |
 | [jobs-collide-on-disks](jobs-collide-on-disks.md) | Jobs that did not fit on the volunteers' disks together redid their work, and disk was set aside too sparingly |
 | [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
 | [jobs-deadlock-on-notaries](jobs-deadlock-on-notaries.md) | Jobs that ran together deadlocked on the notaries' disks |
 | [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
+| [joined-phred-64-passes-unmasked](joined-phred-64-passes-unmasked.md) | Trimmed Phred+64 reads passed behind Phred+33 ones |
+| [joint-seal-of-any-width](joint-seal-of-any-width.md) | A submitter could ask for a joint seal of any width |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
 | [key-lost-in-upgrade](key-lost-in-upgrade.md) | After the client was upgraded, a pipeline's key did not find its job |
 | [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
+| [killed-samtools-passes-for-whole](killed-samtools-passes-for-whole.md) | Bgzip FASTQ that a killed `samtools` had left could pass for whole |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
 | [large-output-never-fails](large-output-never-fails.md) | A job whose output no notary could hold waited, if the store was full too |
+| [large-task-tours-the-fleet](large-task-tours-the-fleet.md) | A task that fits no worker's disk visits them all |
 | [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
 | [late-command-unpauses-retention](late-command-unpauses-retention.md) | A held-up command ended the pause of retention after a restore |
 | [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
+| [late-delete-undoes-keep-input](late-delete-undoes-keep-input.md) | A held-up `dataset delete` undid a later `--keep-input` |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
-| [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
-| [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal can wait 30 s on a connection that was dropped in silence |
-| [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
-| [look-up-refuses-redirects](look-up-refuses-redirects.md) | A look-up failed at a page that redirects |
-| [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
-| [pasted-sequence-loses-kmers](pasted-sequence-loses-kmers.md) | The search box lost k-mers of a pasted sequence |
-| [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
-| [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
-| [bucket-replies](bucket-replies.md) | A notary did not start on a server without `DeleteObjects` |
-| [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
-| [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
 | [late-options-ignored](late-options-ignored.md) | A ported command ignored the options that followed a file's name |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
 | [late-write-never-freed](late-write-never-freed.md) | A copy that landed after its sender had given up was never freed |
+| [later-parent-unknown-in-receipt](later-parent-unknown-in-receipt.md) | A receipt lost a parent that ran during its child's upload |
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
 | [limited-notaries-send-no-pieces](limited-notaries-send-no-pieces.md) | With `notary_link_mbit`, no notary ever sent another a piece of an output |
+| [lines-pass-unread-encodings](lines-pass-unread-encodings.md) | `split = "lines"` took UTF-16, and data that was gzipped twice, for text |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
+| [linked-scratch-is-emptied](linked-scratch-is-emptied.md) | A worker deleted everything in the folder that `scratch` was a link to |
 | [linked-store-never-freed](linked-store-never-freed.md) | A linked store that moved to a bucket stayed on its disk |
 | [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |
+| [list-beside-result-drops-files](list-beside-result-drops-files.md) | Beside `job:ID`, a list within a list or a sheet dropped files |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
+| [listed-lost-object-hangs-job](listed-lost-object-hangs-job.md) | An object that a bucket listed, but had lost, kept its job waiting for ever |
+| [listed-size-zero-drops-object](listed-size-zero-drops-object.md) | An object that was listed with the size 0 was never asked for |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
 | [log-write-panics](log-write-panics.md) | After a full disk a worker never rejoined, and said that it was connected |
 | [lone-claim-slows-a-job](lone-claim-slows-a-job.md) | One hostile worker can make a job of seconds take minutes, if it gets a stage's only task |
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
+| [long-suffix-range-refused](long-suffix-range-refused.md) | A request for more last bytes than a download has got 416 |
 | [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
 | [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |
+| [longer-stream-cut-to-size](longer-stream-cut-to-size.md) | A reply that was longer than its listed size was cut off, and counted |
+| [look-up-refuses-redirects](look-up-refuses-redirects.md) | A look-up failed at a page that redirects |
 | [lost-and-found-stops-notary](lost-and-found-stops-notary.md) | A notary did not start if its store was the root of a disk |
+| [lost-dataset-blames-result](lost-dataset-blames-result.md) | A lost dataset was reported as a lost result |
+| [lost-dataset-said-kept](lost-dataset-said-kept.md) | A lost dataset was said to be kept |
 | [lost-folder-forgets-store-moves](lost-folder-forgets-store-moves.md) | Every notary withdrew after the operator's folder was rebuilt |
 | [lost-large-writes](lost-large-writes.md) | Large writes whose answers a bucket had lost were waited for long after it was well again |
+| [maintenance-page-fails-job](maintenance-page-fails-job.md) | Ten minutes of a bucket's maintenance page failed a job, and erased its input |
+| [maintenance-page-passes-for-write](maintenance-page-passes-for-write.md) | A maintenance page with an ETag passed for a write |
 | [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
 | [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
 | [mappers-one-at-a-time](mappers-one-at-a-time.md) | In a large fleet, mappers ran one at a time |
+| [mean-abundance-differs-from-bcalm](mean-abundance-differs-from-bcalm.md) | Some mean abundances differed from BCALM's in the last digit |
 | [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
 | [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
+| [merge-counts-shared-file-twice](merge-counts-shared-file-twice.md) | `result merge` counted a file twice that two results had read |
+| [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
+| [merge-of-references-counts-twice](merge-of-references-counts-twice.md) | A sum of local results counted a shared file twice |
 | [metrics-need-no-token](metrics-need-no-token.md) | Strangers could read the metrics |
 | [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
+| [missing-file-waits-for-ever](missing-file-waits-for-ever.md) | A 404 with `Retry-After` was waited out for ever, and so was a busy archive |
 | [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
 | [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
 | [moved-host-freezes-trust](moved-host-freezes-trust.md) | A worker's list of trusted coordinators could stop following the grid |
 | [moved-store-unreadable](moved-store-unreadable.md) | `reconfigure` offered to move the store to a bucket, where it could not be read |
+| [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
 | [needless-copies](needless-copies.md) | Near a large job's end, thousands of outputs were made again without need |
 | [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
@@ -221,9 +288,11 @@ A limit was also often written into the documents where a few lines would have m
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
 | [notary-stays-with-withdrawn-side](notary-stays-with-withdrawn-side.md) | A notary stayed at work alone among others that had withdrawn |
+| [notary-tests-share-ports](notary-tests-share-ports.md) | The notary's tests failed now and then |
 | [notary-without-coordinators](notary-without-coordinators.md) | Mappers waited at notaries that could not reach the coordinators |
 | [numeric-sample-name](numeric-sample-name.md) | The Snakemake example failed for a sample named 1001 |
 | [odd-key-stops-notaries](odd-key-stops-notaries.md) | One object with `//` in its key spoiled every listing of its bucket |
+| [offset-advice-doubles-sheet](offset-advice-doubles-sheet.md) | Giving `--quality-offset`, as advised, counted a sheet's earlier samples again |
 | [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |
 | [old-backup-replaces-majority](old-backup-replaces-majority.md) | A disk that 0.3.0 had written could still replace the majority's ledger |
 | [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
@@ -231,6 +300,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
 | [old-notary-fills-old-bucket](old-notary-fills-old-bucket.md) | A notary that missed a move of the store called every new result lost |
 | [old-receipt-published](old-receipt-published.md) | Publishing a job of 0.3.0 gave away the secret in its URL |
+| [old-release-ignores-quality-offset](old-release-ignores-quality-offset.md) | 0.5.0 ignored a stated encoding |
 | [old-release-unchecked](old-release-unchecked.md) | Folders of 0.3.0 passed every check |
 | [old-root-token-alone](old-root-token-alone.md) | With no majority, a coordinator that had missed a rotation took the old root token |
 | [old-root-token-host](old-root-token-host.md) | A host that missed a new root token locked every client out, and still accepted the old one |
@@ -240,8 +310,10 @@ A limit was also often written into the documents where a few lines would have m
 | [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
 | [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
+| [one-job-stops-every-leader](one-job-stops-every-leader.md) | A panic while one job was scheduled would have stopped every leader in turn |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
 | [one-way-split](one-way-split.md) | Jobs were slow while one site's notaries could not dial the other's |
+| [open-backup-grants-held-room](open-backup-grants-held-room.md) | Room that an open backup holds is granted again |
 | [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |
 | [open-uploads-count-as-wide](open-uploads-count-as-wide.md) | An idle grid refused a submitter's 531st `job open` |
 | [orphaned-imports](orphaned-imports.md) | Imports whose clients had gone read on, and exhausted a notary's memory |
@@ -257,28 +329,43 @@ A limit was also often written into the documents where a few lines would have m
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
 | [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
+| [pages-lesser-faults](pages-lesser-faults.md) | Six lesser faults of the web pages |
 | [paired-pipes-deadlock](paired-pipes-deadlock.md) | Reads and their much longer mates, from one program through two pipes, hung for ever |
 | [pairs-wait-for-own-connection](pairs-wait-for-own-connection.md) | An import of pairs waits for a connection that it holds itself |
+| [parents-fill-ledger](parents-fill-ledger.md) | Records of parents counted against no bound |
 | [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
+| [passing-read-error-called-loss](passing-read-error-called-loss.md) | A read error that had passed was called a loss for as long as anybody asked |
+| [passing-read-error-erases-pack](passing-read-error-erases-pack.md) | A read error that passed made a notary delete a good pack |
+| [pasted-sequence-loses-kmers](pasted-sequence-loses-kmers.md) | The search box lost k-mers of a pasted sequence |
+| [paused-notary-drops-streamed-bytes](paused-notary-drops-streamed-bytes.md) | A paused notary made the client drop bytes of a result |
+| [paused-notary-erases-dataset](paused-notary-erases-dataset.md) | A notary that was paused while the ledger went back erased a dataset |
+| [phred-64-passes-unmasked](phred-64-passes-unmasked.md) | Some Phred+64 files passed `--min-quality` unmasked |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
 | [places-kept-for-nobody](places-kept-for-nobody.md) | A restarted coordinator keeps places for workers that have moved to others |
+| [plain-archive-skips-proxy](plain-archive-skips-proxy.md) | An `http://` archive was never reached through the proxy |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
+| [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
+| [ported-programs-draw-and-sort-otherwise](ported-programs-draw-and-sort-otherwise.md) | A ported program had other random numbers, and another order of ties |
+| [power-cut-empties-settings](power-cut-empties-settings.md) | A power cut after `install.sh` left a host with empty settings |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
+| [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
+| [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
 | [pthread-exit-beside-computed-goto](pthread-exit-beside-computed-goto.md) | A function with a computed `goto` may not compile if it calls `pthread_exit` |
 | [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
-| [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
+| [python-many-files](python-many-files.md) | Python's `submit` raised `OSError` for a long list of files |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
-| [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
-| [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
-| [samples-demands-files](samples-demands-files.md) | `job submit --samples` demanded the files that it replaces |
+| [python-refuses-wide-spaces](python-refuses-wide-spaces.md) | Python refused many files whose names have a wide space |
+| [python-submit-samples-crashes](python-submit-samples-crashes.md) | Python's `submit(samples=...)` made its jobs, and then raised `TypeError` |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
+| [query-drops-input-warnings](query-drops-input-warnings.md) | `query --fasta` called a gene absent if its lines had spaces |
+| [query-fails-on-full-store](query-fails-on-full-store.md) | On a full store, a result could not be queried |
 | [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
@@ -289,15 +376,23 @@ A limit was also often written into the documents where a few lines would have m
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
+| [relay-cap-stops-honest-workers](relay-cap-stops-honest-workers.md) | The cap on passed pieces stops honest workers in a small grid |
 | [relay-only-claimed-early](relay-only-claimed-early.md) | A running worker said that it was hidden before it was |
 | [relay-only-forgotten](relay-only-forgotten.md) | `--relay-only` was dropped when the worker started at login |
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
+| [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
+| [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
+| [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
+| [repeats-unseen-without-checksums](repeats-unseen-without-checksums.md) | One file counted twice, as a pipe without checksums, or under two URLs |
+| [replace-host-drops-site](replace-host-drops-site.md) | `replace-host` forgot the host's site |
 | [replace-live-leader](replace-live-leader.md) | The steps of `replace-host` never ended if the replaced host still led |
 | [replace-only-host](replace-only-host.md) | The steps for replacing a host wiped a grid of one |
 | [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
+| [resorted-sheet-counts-again](resorted-sheet-counts-again.md) | Sorting a sheet counted a sample again |
+| [restart-bars-honest-pcs](restart-bars-honest-pcs.md) | After a restart, notaries barred honest PCs as over their cap |
 | [restart-confirms-thief](restart-confirms-thief.md) | A worker that a thief misled just before a restart, or while the other coordinators were silent, stayed with the thief |
 | [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
@@ -306,36 +401,55 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-convicts-honest-workers](restore-convicts-honest-workers.md) | After a restore, honest workers were convicted for outputs of the forgotten plan |
 | [restore-ends-open-backup](restore-ends-open-backup.md) | Restoring one host from the backup that was still open ended that backup |
 | [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
+| [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
+| [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md) | A restore let revoked tokens work again |
 | [restored-beside-a-silent-notary](restored-beside-a-silent-notary.md) | A restored notary was saved without its share while another was down |
+| [restored-host-never-catches-up](restored-host-never-catches-up.md) | `restore --this-host` relabelled an abandoned history |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
 | [resubmit-acknowledges-cancelled](resubmit-acknowledges-cancelled.md) | A repeated submission said that the grid had the input of a cancelled job |
 | [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
+| [retry-reads-rest-of-pipe](retry-reads-rest-of-pipe.md) | `job submit` began again in the middle of a pipe |
+| [reused-incarnation-undoes-restore](reused-incarnation-undoes-restore.md) | A whole restore took the name of the incarnation in use |
 | [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A revoked admin token issued a new one |
 | [revoked-token-keeps-replies](revoked-token-keeps-replies.md) | A revoked token kept its unread lists, and locked its successor out |
 | [rewritten-output](rewritten-output.md) | A command that emptied or rewound an output appended to it instead |
+| [risk-underflows-to-none](risk-underflows-to-none.md) | A tiny risk was stated as none |
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
+| [rolling-restarts-end-import](rolling-restarts-end-import.md) | Rolling restarts ended an import, though most notaries were always up |
 | [rotation-finished-beside-old-certificates](rotation-finished-beside-old-certificates.md) | After `replace-authority`, hosts that were not yet installed passed for hosts that were down |
 | [rotation-finished-too-soon](rotation-finished-too-soon.md) | `finish-rotation` took a coordinator that was up, but not ready, for one that was down |
 | [runbook-copies-overwrite-packs](runbook-copies-overwrite-packs.md) | The runbook's steps for lost data and for a retired host did not fit every backup |
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
+| [samples-demands-files](samples-demands-files.md) | `job submit --samples` demanded the files that it replaces |
+| [samples-sorted-sheet-second-job](samples-sorted-sheet-second-job.md) | Sorting a sheet made a second job for a sample |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
 | [saved-lists-and-sheets-refused](saved-lists-and-sheets-refused.md) | Lists, sheets and mates in their ordinary forms were refused |
+| [screen-refuses-short-last-part](screen-refuses-short-last-part.md) | `examples/screen` refused reads whose last part was short |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
+| [search-joins-kmers](search-joins-kmers.md) | The public search joined a list of k-mers into one sequence |
+| [search-limit-counts-layout](search-limit-counts-layout.md) | The public search counted spaces and numbers as letters |
+| [search-reads-whole-result](search-reads-whole-result.md) | One public search made a notary read the whole result |
 | [second-file-mixes-samples](second-file-mixes-samples.md) | A command with a second file could still give all records to the first sample |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
+| [second-restore-relabels-abandoned-ledger](second-restore-relabels-abandoned-ledger.md) | A repeated `restore --this-host` relabelled an abandoned ledger |
+| [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revives a revoked token |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
+| [sheet-doubled-during-upgrade](sheet-doubled-during-upgrade.md) | A repeated sheet made second jobs while one coordinator was not yet upgraded |
 | [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
+| [sheet-drops-stated-offset](sheet-drops-stated-offset.md) | A sheet's stated encoding is dropped, and then asked for |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
+| [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
 | [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
 | [short-of-files-exits](short-of-files-exits.md) | A stranger's idle connections made coordinators exit |
+| [side-folder-not-decompressed](side-folder-not-decompressed.md) | In a folder that was a side input, compressed files after a plain one stayed compressed |
 | [side-input-interrupted](side-input-interrupted.md) | A side input that was slow to come failed with "operation interrupted" |
 | [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
 | [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
@@ -343,8 +457,10 @@ A limit was also often written into the documents where a few lines would have m
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-import-never-ends](signed-import-never-ends.md) | An import that took longer than a signature lasts could not be finished by resuming it |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
+| [signed-url-of-damaged-object-hangs](signed-url-of-damaged-object-hangs.md) | A presigned URL of a damaged object kept its import waiting for ever |
 | [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
+| [sleeping-pc-crashes-leader](sleeping-pc-crashes-leader.md) | One PC slept, another hung up, and the leader exited |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
 | [slow-bucket](slow-bucket.md) | With a bucket behind a slow line, an upload never got anywhere |
 | [slow-bucket-small-writes](slow-bucket-small-writes.md) | Hundreds of small shards were never saved to a bucket behind a slow line |
@@ -365,18 +481,22 @@ A limit was also often written into the documents where a few lines would have m
 | [snakemake-merges-a-sample](snakemake-merges-a-sample.md) | The Snakemake example missed a sample that was repeated through a merge key |
 | [snakemake-refuses-json-config](snakemake-refuses-json-config.md) | The Snakemake example refused some legal configurations |
 | [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
+| [snapshots-beside-a-cut-off-host](snapshots-beside-a-cut-off-host.md) | Snapshots of most coordinators let results expire by a forgotten period |
 | [source-not-mapped-early](source-not-mapped-early.md) | A source's parts were sometimes not mapped until the close |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
+| [spool-takes-granted-room](spool-takes-granted-room.md) | An import's spool took the room of its parts, which cost a download |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stale-loss-believed](stale-loss-believed.md) | A part that had been sent again was still called lost, and `job close` waited in silence |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
 | [stale-tally-passes-lie](stale-tally-passes-lie.md) | After a restore, a liar's output for an upload's earlier closing passed its seal |
 | [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |
 | [stalled-tables-hold-up-wide-jobs](stalled-tables-hold-up-wide-jobs.md) | The threat model said that hostile workers could hold up a job of over 3,000 reducers |
+| [stand-in-copies-deadlock-job](stand-in-copies-deadlock-job.md) | A notary's reboot deadlocks a job that is within its claim |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |
 | [stand-in-for-full-notary](stand-in-for-full-notary.md) | Replacing disks in turn beside a full notary lost an input or a result |
 | [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
+| [status-from-stale-coordinator](status-from-stale-coordinator.md) | `cluster status` gave a stale coordinator's figures as the grid's |
 | [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
 | [statuses-keep-pipelines](statuses-keep-pipelines.md) | A submitter could make the ledger keep 100 kB for each failed or deleted job |
 | [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
@@ -386,7 +506,9 @@ A limit was also often written into the documents where a few lines would have m
 | [stolen-acme-account](stolen-acme-account.md) | The thief of a host kept the grid's account with the certificate authority |
 | [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
 | [stop-leaves-a-worker](stop-leaves-a-worker.md) | `worker stop` could leave a worker running |
+| [store-bar-half-empty](store-bar-half-empty.md) | The dashboard's bar showed a store of 90% as half full |
 | [store-unmounted-during-backup](store-unmounted-during-backup.md) | A backup was "complete" without a store that was unmounted under its notary |
+| [stranger-deletes-kept-input](stranger-deletes-kept-input.md) | Another submitter could delete a kept input |
 | [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |
@@ -394,10 +516,12 @@ A limit was also often written into the documents where a few lines would have m
 | [stuck-jobs-wait-in-silence](stuck-jobs-wait-in-silence.md) | A job waited behind its submitter's 256 stuck jobs, and its status did not say so |
 | [superseded-updates-stay](superseded-updates-stay.md) | Under an installed 0.3.0, superseded updates stayed on a volunteer's disk |
 | [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |
+| [suspended-worker-keeps-job-data](suspended-worker-keeps-job-data.md) | A suspended worker kept the data of ended jobs |
 | [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
 | [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
 | [tagged-fastq-refused-by-quota](tagged-fastq-refused-by-quota.md) | A FASTQ file that is mostly tags was refused for a quota that it fitted |
 | [task-outgrows-notaries](task-outgrows-notaries.md) | A task that the notaries had no memory for was retried, and nobody was told why |
+| [template-misreads-barcodes](template-misreads-barcodes.md) | The template of `pipeline new` misread its list of barcodes |
 | [thief-hides-moved-host](thief-hides-moved-host.md) | A thief kept a worker by hiding another host's new address |
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
@@ -407,25 +531,42 @@ A limit was also often written into the documents where a few lines would have m
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
 | [twenty-addresses-delay-clients](twenty-addresses-delay-clients.md) | Twenty addresses could delay every client's new connections |
+| [twice-cut-reply-passes](twice-cut-reply-passes.md) | A reply that was cut twice at one place passed as whole |
+| [twins-wait-for-deleted-input](twins-wait-for-deleted-input.md) | Second runs of mappers wait for deleted input |
 | [two-dead-hosts-one-at-a-time](two-dead-hosts-one-at-a-time.md) | The runbook's "one host at a time" stopped a grid of five with two dead hosts |
 | [two-fetches-one-folder](two-fetches-one-folder.md) | Two fetches into one folder both succeeded, and one replaced the other's result |
+| [two-firewalled-pcs-stop-shuffle](two-firewalled-pcs-stop-shuffle.md) | Two firewalled PCs of eight stop a shuffle |
+| [two-grids-share-bucket](two-grids-share-bucket.md) | A grid started on another grid's bucket, and advised deleting that one's results |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
+| [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
+| [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
+| [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
+| [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
 | [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
 | [uninstall-misses-worker](uninstall-misses-worker.md) | `worker uninstall` and `worker set` reported success in a folder that was not the installed worker's |
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |
+| [unitigs-need-far-more-scratch](unitigs-need-far-more-scratch.md) | At a small k, unitigs needed many times the stated scratch room |
 | [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [unread-lists-exhaust-memory](unread-lists-exhaust-memory.md) | Lists that were never read could fill a coordinator's memory |
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
+| [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
+| [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
+| [unversioned-sheet-cannot-go-on](unversioned-sheet-cannot-go-on.md) | A sheet of URLs with no version could be neither resumed nor extended |
 | [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
+| [upgrade-refuses-chained-key](upgrade-refuses-chained-key.md) | After the upgrade, the key of a job on `job:ID` did not find it |
+| [upgrade-refuses-repeated-add](upgrade-refuses-repeated-add.md) | After the upgrade, `job add` refused the files that it had been given before |
 | [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |
 | [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
+| [upgraded-job-fails-for-filled-disk](upgraded-job-fails-for-filled-disk.md) | A job from 0.4.0 fails when other files fill the disk |
+| [upgraded-upload-deadlocks-job](upgraded-upload-deadlocks-job.md) | An upload from 0.4.0 counts as empty |
 | [upload-across-program-versions](upload-across-program-versions.md) | An upload could not be resumed by its key once its program had a new version |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
 | [upload-fills-disks](upload-fills-disks.md) | An upload that had filled the disks kept running jobs waiting until it was deleted |
+| [upload-notes-never-deleted](upload-notes-never-deleted.md) | On a server without DeleteObjects, the notes of uploads stayed for ever |
 | [upload-still-stalls-jobs](upload-still-stalls-jobs.md) | An upload took the room that a running job needed for its result |
 | [uploads-block-jobs](uploads-block-jobs.md) | An upload under way stopped its submitter's jobs on an idle grid |
 | [url-password-refused](url-password-refused.md) | A URL with a user and password was refused, with false advice |
@@ -441,8 +582,10 @@ A limit was also often written into the documents where a few lines would have m
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |
 | [withdrawn-side-rejoins-at-failover](withdrawn-side-rejoins-at-failover.md) | In a split, a change of leader brought the withdrawn side back for a moment |
+| [withheld-seals-stop-job-in-passes](withheld-seals-stop-job-in-passes.md) | One withholding worker of three stops a job in passes |
 | [withholder-gets-readers-blamed](withholder-gets-readers-blamed.md) | A worker that withheld an input got its honest readers put on probation |
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
 | [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |
 | [worker-deletes-own-files](worker-deletes-own-files.md) | The worker deleted its owner's files in a folder that was in use |
+| [write-waits-on-dropped-connections](write-waits-on-dropped-connections.md) | A write waits on a dropped connection |
 | [wrong-sample-after-fan-in](wrong-sample-after-fan-in.md) | A later stage by sample was given other samples' records |

@@ -192,3 +192,8 @@ fn a_worker_that_is_turned_away_deletes_its_job_data() {
 fn a_running_worker_that_cannot_save_its_count_frees_the_disk() {
     play("job-data-is-stranded --running", None);
 }
+
+#[test]
+fn no_damaged_ledger_is_saved_as_a_backup() {
+    play("backup-saves-damaged-ledger", None);
+}

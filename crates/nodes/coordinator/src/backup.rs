@@ -63,6 +63,16 @@ pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
     Ok(note_restored(dir)?)
 }
 
+/// Fails if no coordinator could start on the ledger that is set aside in `copy`.
+pub fn check_ledger_copy(copy: &Path) -> anyhow::Result<()> {
+    assay_raft::check_copy(copy).map_err(|why| {
+        anyhow::anyhow!(
+            "the ledger in {} cannot be read back: {why}. Keep your earlier backup, check this disk, and begin a new backup",
+            copy.display()
+        )
+    })
+}
+
 /// Fails if a backup has been unpacked in `dir` by hand. A grid of format 3 may have been running on one.
 pub(crate) fn check_is_no_backup(dir: &Path) -> anyhow::Result<()> {
     ensure!(

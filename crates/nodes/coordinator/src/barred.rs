@@ -32,6 +32,10 @@ pub const BARRED_BEFORE_RESTORE: &str = "BARRED.before-restore";
 
 /// For the folder of a stopped coordinator, whose ledger is about to go back.
 pub fn keep_barred(dir: &Path) -> io::Result<()> {
+    // A restore is being repeated, and the other list came from its backup.
+    if dir.join(BARRED_BEFORE_RESTORE).try_exists()? {
+        return Ok(());
+    }
     match fs::rename(dir.join(FILE_NAME), dir.join(BARRED_BEFORE_RESTORE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         renamed => renamed,
@@ -161,4 +165,14 @@ async fn try_to_save(shared: &Shared) -> anyhow::Result<()> {
         Ok(())
     };
     spawn_blocking(write).await?
+}
+
+#[test]
+fn a_repeated_restore_keeps_the_list_from_before_the_first() {
+    let dir = tempfile::tempdir().unwrap();
+    for list in ["current", "from a cold backup"] {
+        fs::write(dir.path().join(FILE_NAME), list).unwrap();
+        keep_barred(dir.path()).unwrap();
+    }
+    assert_eq!(fs::read_to_string(dir.path().join(BARRED_BEFORE_RESTORE)).unwrap(), "current");
 }

@@ -58,7 +58,7 @@ use tokio::{sync::watch, task::JoinSet};
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
-    backup::{accept_restored, ledger_for_backup, needs_of_backup, was_restored_from},
+    backup::{accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup, was_restored_from},
     barred::{BARRED_BEFORE_RESTORE, keep_barred},
     config::{Config, WebsiteConfig},
     rotation::root_token_hash,

@@ -104,6 +104,7 @@ impl BackupHost {
             copy.is_some() || ledger_dir.is_none(),
             "this host has no ledger set aside for a backup: {BEGIN}"
         );
+        copy.iter().try_for_each(|(folder, _)| assay_coordinator::check_ledger_copy(folder))?;
         contents.extend(copy.clone().map(|(folder, _)| (folder, "coordinator".into())));
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("this coordinator is being retired, and has nothing to save")?;

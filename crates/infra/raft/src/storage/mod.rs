@@ -64,6 +64,17 @@ pub fn is_copy(dir: &Path) -> bool {
     Disk::open(&dir.join(LOG_NAME)).and_then(|disk| disk.load()).is_ok_and(|contents| contents.is_copy)
 }
 
+/// Fails if the copy of a member's files in `dir` is damaged. Opening a log writes to it, so that is checked in a temporary folder.
+pub fn check_copy(dir: &Path) -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    fs::copy(dir.join(LOG_NAME), scratch.path().join(LOG_NAME))?;
+    Disk::open(&scratch.path().join(LOG_NAME))?.load()?;
+    match fs::File::open(dir.join(snapshots::NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        snapshot => snapshots::verify(&mut snapshot?).map(drop),
+    }
+}
+
 /// Keeps a member from starting on this folder's log, if it has one, until the file is dropped. It fails if one is running.
 pub fn lock(dir: &Path) -> io::Result<Option<fs::File>> {
     let log = match fs::File::open(dir.join(LOG_NAME)) {
