@@ -63,6 +63,8 @@ pub enum Format {
     V4,
     /// That of release 0.6.0.
     V5,
+    /// That of release 0.7.0.
+    V6,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
@@ -83,6 +85,7 @@ impl Format {
             3 => Some(Self::V3(Box::default())),
             4 => Some(Self::V4),
             5 => Some(Self::V5),
+            6 => Some(Self::V6),
             _ => None,
         }
     }
@@ -94,6 +97,7 @@ impl Format {
             Self::V3(_) => 3,
             Self::V4 => 4,
             Self::V5 => 5,
+            Self::V6 => 6,
         }
     }
 }
@@ -128,6 +132,7 @@ impl Ledger {
                 3 => self.migrate_to_3(),
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
+                6 => {}
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

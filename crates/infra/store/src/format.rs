@@ -72,8 +72,8 @@ impl Store {
     /// Each step must be safe to interrupt and to repeat, and reads must work at any point of it.
     async fn migrate_one_step(&self, format: u32) -> Result<(), Error> {
         match format {
-            // It changed only the ledger.
-            5 => Ok(()),
+            // These changed none of the store's files.
+            5 | 6 => Ok(()),
             _ => Err(Error::Unavailable(format!("this release has no migration to format {format}"))),
         }
     }

@@ -39,13 +39,15 @@ enum Versioned {
     V3(Box<Tables>, Box<EarlierLedger>),
     V4(Box<Ledger>),
     V5(Box<Ledger>),
+    V6(Box<Ledger>),
 }
 
 impl Serialize for Snapshot {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.0.format() {
             ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
-            5.. => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
+            5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
+            6.. => to.serialize_newtype_variant("Versioned", 4, "V6", &self.0),
         }
     }
 }
@@ -55,7 +57,7 @@ impl From<Versioned> for Snapshot {
         Self(match snapshot {
             Versioned::V2(ledger) => ledger.with(Tables::default(), 2),
             Versioned::V3(tables, ledger) => ledger.with(*tables, 3),
-            Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
+            Versioned::V4(ledger) | Versioned::V5(ledger) | Versioned::V6(ledger) => *ledger,
         })
     }
 }
