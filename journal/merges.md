@@ -23,7 +23,7 @@ Results cut a full bucket into slices at different places. The join takes all co
 It also keeps the files that were counted, from each receipt or from `reference`, so [a file that two counts share](bugs/merge-counts-shared-file-twice.md) is refused by the rule that datasets have.
 A difference carries those of its first parent, and an intersection those of all. We first let both be added to anything, since a difference and its complement rightly are. But so was a difference to its own parent,
 and telling those apart would take an algebra of sets. Both now need `--allow-repeats`.
-Nothing shows that two files with other bytes hold the same reads, as one and its compressed copy do.
+Nothing proves that two files with other bytes hold the same reads. [A compressed copy](bugs/merge-misses-shared-file.md) is told by its name and its number of records.
 
 ## Steps
 

@@ -1,7 +1,7 @@
 # Revocations outlast a restore
 
 - **Problem.** A restore of the whole grid [let revoked tokens work again](bugs/restore-revives-revoked-tokens.md), and forgot suspensions.
-- **Decision.** Each coordinator keeps the file `BARRED` beside its ledger. A restore renames it and leaves it, and the coordinator logs it again before it answers any request.
+- **Decision.** Each coordinator keeps the file `BARRED` beside its ledger. A restore renames it and leaves it, and the coordinator logs it again before it answers any request or admits a worker. [Only a pardon takes anybody off it.](bugs/second-restore-revives-tokens.md)
 - **Status.** Current.
 
 ## Options

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import os
 import sys
 import tempfile
 from pathlib import Path
@@ -104,6 +105,18 @@ with tempfile.TemporaryDirectory() as name:
     unitigs = both.export("unitigs", folder / "unitigs.fa", memory="100MB").read_text().splitlines()[1::2]
     assert sum(len(unitig) - 30 for unitig in unitigs) == both.summary()["kmers_solid"]
     assert both.export("gfa", folder / "graph.gfa").read_text().count("\nS\t") == len(unitigs)
+    for own_file in both.folder / "summary.json", both.folder / "graph" / "kmers.tsv":
+        assert "part of the result" in raises(assay.Error, lambda file=own_file: both.export("kmers", file))
+    assert "part of the result" in raises(assay.Error, lambda: assay.export_matrix([both, marsh], marsh.folder / "receipt.json"))
+    both.export("kmers", both.folder / "graph.tsv")
+    assert both.verify() == root
+
+    # A Path is a file, although it drops the "./" before a name that would mean a list.
+    started_in = Path.cwd()
+    os.chdir(folder)
+    Path("@marsh.fq").write_text(f">read\n{read[:31]}\n")
+    assert assay.reference(Path("./@marsh.fq"), "at").summary()["kmers_total"] == 1
+    os.chdir(started_in)
 
     # Kept reads are counted again at another k, with their poor bases masked as before.
     poor = folder / "poor.fq"

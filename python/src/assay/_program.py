@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import IO, Union
 
 StrPath = Union[str, "os.PathLike[str]"]
@@ -19,6 +19,8 @@ StrPath = Union[str, "os.PathLike[str]"]
 PROGRAM = Path(__file__).parent / "bin" / ("assay.exe" if os.name == "nt" else "assay")
 # A whole command line has at most 32,767 letters on Windows.
 _NAMES_LETTERS_MAX = 20_000
+# What a k-mer result has at the top of its folder. An export may lie beside these.
+_RESULT_NAMES = ("receipt.json", "origin.json", "summary.json", "spectrum.histo", "graph")
 
 
 class Error(Exception):
@@ -45,7 +47,7 @@ def flags(**options):
 @contextmanager
 def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
     """The arguments that name one file or several. More than a command line holds go into a list, which lasts as long as this."""
-    names = [os.fspath(files)] if isinstance(files, (str, os.PathLike)) else [os.fspath(file) for file in files]
+    names = [_input_name(file) for file in ([files] if isinstance(files, (str, os.PathLike)) else files)]
     if sum(len(name) + 3 for name in names) <= _NAMES_LETTERS_MAX:
         yield names
         return
@@ -58,20 +60,31 @@ def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
         yield [f"@{listing}"]
 
 
+def _input_name(file: StrPath) -> str:
+    """A Path always means a file. It drops the `./` that tells a file from a list, the standard input, a job or a dataset."""
+    name = os.fspath(file)
+    return f"./{name}" if isinstance(file, PurePath) and re.match("@|-$|job:|dataset:", name) else name
+
+
 def run(arguments, environment=None):
     """Runs a command and returns its JSON. Its warnings are passed on to our standard error."""
     return json.loads(output([*arguments[:2], "--json", *arguments[2:]], environment))
 
 
-def run_into(file: StrPath, arguments: Sequence[StrPath], environment: Mapping[str, str] | None) -> Path:
-    """Runs a command whose output is to be `file`. That appears only once it is whole."""
+def export_into(
+    file: StrPath, arguments: Sequence[str], results: Sequence[Path], environment: Mapping[str, str] | None
+) -> Path:
+    """Runs `assay result export` on the folders `results`. Its output becomes `file`, which appears only once it is whole."""
     path = Path(file).resolve()
+    for folder in results:
+        if any(path.is_relative_to((folder / name).resolve()) for name in _RESULT_NAMES):
+            raise Error(f"{path} would be part of the result in {folder}; export it to another name")
     if path.exists() and not path.is_file():
         raise Error(f"{path} is not a regular file")
     with tempfile.TemporaryDirectory(prefix=".assay-", dir=path.parent) as staging:
         partial = Path(staging, path.name)
         with partial.open("wb") as stdout:
-            output(arguments, environment, stdout=stdout)
+            output(["result", "export", *arguments, *results], environment, stdout=stdout)
         return partial.replace(path)
 
 

@@ -46,8 +46,8 @@ def merge(
 def export_matrix(results: Iterable[Result | StrPath], file: StrPath, **options: object) -> Path:
     """Writes a line for each k-mer that is solid in any result: the k-mer, and its count in each, with tabs."""
     inputs = _as_results(results)
-    arguments = ["result", "export", "matrix", *flags(**options), *(result._checked_folder() for result in inputs)]
-    return _program.run_into(file, arguments, inputs[0]._environment)
+    folders = [result._checked_folder() for result in inputs]
+    return _program.export_into(file, ["matrix", *flags(**options)], folders, inputs[0]._environment)
 
 
 def matrix(

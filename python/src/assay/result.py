@@ -46,8 +46,7 @@ class Result(Searchable):
 
         "unitigs" is FASTA with abundances, as BCALM writes it.
         """
-        arguments = ["result", "export", format, *flags(**options), self._checked_folder()]
-        return _program.run_into(file, arguments, self._environment)
+        return _program.export_into(file, [format, *flags(**options)], [self._checked_folder()], self._environment)
 
     def _query(self, arguments: list[str], stdin: str | None = None) -> str:
         return _program.output(["result", "query", self._checked_folder(), *arguments], self._environment, stdin)

@@ -9,13 +9,17 @@ use std::{
     io::{self, Cursor, Read, Seek, SeekFrom},
     ops::Range,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
-pub use self::{local::FileIdentity, name::shown_name, saved_text::read_saved_text};
+pub use self::{
+    local::FileIdentity,
+    name::{refused_name, shown_name},
+    saved_text::read_saved_text,
+};
 use crate::{
     Sha256,
     text::{
@@ -43,6 +47,8 @@ pub struct InputFile {
     pub(crate) has_writer: bool,
     /// Whether it is the parts of a dataset end to end, whose records have been unpacked and checked already.
     pub is_cut: bool,
+    /// Clones share it.
+    pub(crate) comment_seen: Arc<OnceLock<()>>,
 }
 
 impl InputFile {
@@ -72,6 +78,7 @@ impl InputFile {
             bam_qualities: BamQualities::SAMTOOLS,
             has_writer: false,
             is_cut: false,
+            comment_seen: Arc::default(),
         }
     }
 
@@ -150,6 +157,11 @@ impl InputFile {
     /// Sets how the qualities of BAM become letters.
     pub fn with_bam_qualities(self, bam_qualities: BamQualities) -> Self {
         Self { bam_qualities, ..self }
+    }
+
+    /// Whether a reader of the file has skipped a comment line of FASTA.
+    pub fn has_shown_comments(&self) -> bool {
+        self.comment_seen.get().is_some()
     }
 
     /// Its size, unless it is a pipe.

@@ -25,7 +25,9 @@ pub use checksum::{PartialSha256, Sha256};
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
-pub use input::{CutError, FileIdentity, InputFile, InputSummary, ProgramFile, read_saved_text, shown_name};
+pub use input::{
+    CutError, FileIdentity, InputFile, InputSummary, ProgramFile, read_saved_text, refused_name, shown_name,
+};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};

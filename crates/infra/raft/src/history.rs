@@ -37,6 +37,13 @@ pub struct LogPosition {
     pub index: u64,
 }
 
+impl LogPosition {
+    /// Whether the cluster has started cold between the entry `earlier` and this one.
+    pub fn is_after_cold_start_since(self, earlier: Self) -> bool {
+        earlier.term > 0 && self.term.saturating_sub(earlier.term) >= COLD_SKIP_MIN
+    }
+}
+
 /// The term of each entry of a log. Its beginning may be unknown, as in a snapshot of release 0.3.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
@@ -58,9 +65,7 @@ impl History {
 
     /// The first term after the latest cold start, or 0 if there has been none but the one that founded the cluster.
     pub fn cold_start(&self) -> u64 {
-        let is_cold = |pair: &&[LogPosition]| {
-            pair[0].term > 0 && pair[1].term.saturating_sub(pair[0].term) >= COLD_SKIP_MIN
-        };
+        let is_cold = |pair: &&[LogPosition]| pair[1].is_after_cold_start_since(pair[0]);
         self.firsts.windows(2).rfind(is_cold).map_or(0, |pair| pair[1].term)
     }
 

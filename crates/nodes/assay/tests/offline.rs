@@ -196,6 +196,37 @@ fn a_sum_of_results_that_share_reads_needs_to_be_allowed() {
 }
 
 #[test]
+fn a_sum_is_refused_if_it_has_a_compressed_copy_or_a_result_that_names_no_files() {
+    let shell = Shell::new();
+    shell.write("june.fa", ">three\nCGTACGTTGCATT\n");
+    shell.write("july.fa", ">four\nGTACGTTGCATTG\n");
+    assert!(Command::new("gzip").arg("-k").arg(shell.path().join("june.fa")).status().unwrap().success());
+    for out in [
+        "spring reads.fa june.fa",
+        "summer june.fa.gz july.fa",
+        "old reads.fa",
+        "june june.fa",
+        "july july.fa",
+    ] {
+        assert_eq!(shell.run(&format!("reference --k 11 --min-count 1 --out {out}")).0, 0, "{out}");
+    }
+    // Release 0.5.0 wrote none.
+    fs::remove_file(shell.path().join("old/origin.json")).unwrap();
+    for out in ["alone old", "allowed --allow-repeats old june"] {
+        assert_eq!(shell.run(&format!("result merge --out {out}")).0, 0, "{out}");
+    }
+    for (results, cause) in [
+        ("spring summer", "both hold reads of june.fa"),
+        ("spring old", "old does not name all the files"),
+        ("alone july", "alone does not name all the files"),
+        ("allowed july", "allowed does not name all the files"),
+    ] {
+        let said = shell.complaints(&[&format!("result merge --out refused {results}")]);
+        assert!(said.contains(cause), "{said}");
+    }
+}
+
+#[test]
 fn a_gene_is_found_whatever_its_layout_and_also_as_rna() {
     let shell = Shell::new();
     shell.write("gene.fa", ">gene\nGATTACAGGCCATGACGTTC\n");

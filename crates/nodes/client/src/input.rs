@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{DatasetContents, notary::in_result};
-use assay_program::{InputFile, read_saved_text, shown_name};
+use assay_program::{InputFile, read_saved_text, refused_name, shown_name};
 use indicatif::ProgressBar;
 
 /// Notaries read these themselves.
@@ -120,7 +120,8 @@ fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyho
         return Ok(());
     };
     ensure!(!within.contains(&list), "the list {list} names itself");
-    let text = read_saved_text(list.as_ref()).with_context(|| format!("cannot read the list {list}"))?;
+    let text = read_saved_text(list.as_ref())
+        .with_context(|| format!("cannot read the list {}", refused_name(list)))?;
     ensure!(!text.trim().is_empty(), "the list {list} names no file");
     let within = [within, &[list]].concat();
     let mut lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
@@ -149,7 +150,7 @@ impl LocalFile {
                 origin: Origin::ThisMachine,
             });
         }
-        let name = shown_name(&path.to_string_lossy());
+        let name = refused_name(&path.to_string_lossy());
         if !path.exists()
             && let Some(advice) = advice_on_remote(&name)
         {

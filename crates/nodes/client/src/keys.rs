@@ -6,12 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use assay_api::KeyUse;
+use assay_api::{Cause, KeyUse};
 use assay_dataflow::{JobId, Pipeline, ProgramRef};
-use assay_program::{InputSummary, Sha256};
+use assay_program::{Catalog, InputSummary, Sha256};
+use assay_tidewater::Params;
+use indicatif::ProgressBar;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::{Client, Error, InputSource, JobRequest, plan::UNKNOWN_SIZE};
+use crate::{
+    Client, Error, InputSource, JobRequest, LocalFile, input::ReadOptions, plan::UNKNOWN_SIZE, upload::Cutter,
+};
 
 /// What stands for a file's contents.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +42,11 @@ impl Client {
     }
 
     /// The job that the request's key has made, if it has the same parameters and files.
-    pub(crate) async fn job_of_same_request(&self, request: &JobRequest) -> anyhow::Result<Option<JobId>> {
+    pub(crate) async fn job_of_same_request(
+        &self,
+        request: &JobRequest,
+        catalog: &dyn Catalog,
+    ) -> anyhow::Result<Option<JobId>> {
         let earlier = match self.key_use(&request.key).await {
             Ok(Some(earlier)) => earlier,
             Ok(None) | Err(Error::Refused(_)) => return Ok(None),
@@ -67,15 +75,51 @@ impl Client {
             ours.sort();
             theirs.sort();
         }
-        if ours == theirs && request.input.datasets().next().is_some() {
+        if ours != theirs {
+            return Ok(None);
+        }
+        check_every_release_reads_alike(request, &draft, catalog, earlier.id).await?;
+        if request.input.datasets().next().is_some() {
             eprintln!(
                 "warning: if release 0.5.0 made job {}, it did not cut the dataset as it would its files. To run it again, use \
                  another key.",
                 earlier.id
             );
         }
-        Ok((ours == theirs).then_some(earlier.id))
+        Ok(Some(earlier.id))
     }
+}
+
+/// Equal files need not have given `job` the records that they give today, and nothing says which release read them. Release 0.5.0 took
+/// comments for bases, and accepted files that are now refused, such as those whose qualities may be Phred+64.
+async fn check_every_release_reads_alike(
+    request: &JobRequest,
+    draft: &Pipeline,
+    catalog: &dyn Catalog,
+    job: JobId,
+) -> anyhow::Result<()> {
+    let JobRequest { plan, key, input, .. } = request;
+    let files = input.local_files();
+    if files.iter().all(LocalFile::is_streamed) {
+        return Ok(());
+    }
+    let (program, cutting) = (catalog.load(draft, plan.attachments())?, plan.cutting(draft, UNKNOWN_SIZE));
+    let options = ReadOptions { checksums: false, ..request.options };
+    Cutter::start(program, files, cutting, options, &ProgressBar::hidden()).names().await?;
+    let Some(file) = files.iter().map(LocalFile::input_file).find(|file| file.has_shown_comments()) else {
+        return Ok(());
+    };
+    let message = format!(
+        "the key \"{key}\" already made job {job}, which may have read the comment lines of {} as bases, as release 0.5.0 did; \
+         choose another key, or delete that job",
+        file.name
+    );
+    Err(Error::from(Cause::Conflict.because(message)).into())
+}
+
+/// A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.
+pub(crate) fn without_default_offset(params: Params) -> Params {
+    Params { quality_offset: params.quality_offset.filter(|&offset| offset != 33), ..params }
 }
 
 /// Such a job's result depends neither on its numbers of tasks nor on the order of its files.
@@ -84,10 +128,15 @@ fn counts_kmers(draft: &Pipeline) -> bool {
 }
 
 fn computes_the_same(ours: &Pipeline, theirs: &Pipeline) -> bool {
+    if counts_kmers(ours) && counts_kmers(theirs) {
+        let [ours, theirs] = [ours, theirs]
+            .map(|draft| Params::from_json(&draft.program.params).ok().map(without_default_offset));
+        return ours.is_some() && ours == theirs;
+    }
     let is_proven_alike =
         ours.stages == theirs.stages && ours.risk.hostile_share == theirs.risk.hostile_share;
-    theirs.program == ProgramRef { version: theirs.program.version, ..ours.program.clone() }
-        && (counts_kmers(ours) || is_proven_alike)
+    is_proven_alike
+        && theirs.program == ProgramRef { version: theirs.program.version, ..ours.program.clone() }
 }
 
 /// One for each file. What a URL holds is not known here.

@@ -51,6 +51,9 @@ pub(crate) struct Ancestry {
     /// The files that those counts are of. Release 0.5.0 did not record them.
     #[serde(default)]
     inputs: Vec<InputSummary>,
+    /// Whether it also has counts of a result that named no files.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_unnamed_inputs: bool,
 }
 
 /// A result that went into a merge.
@@ -111,6 +114,7 @@ impl Ancestry {
             risk: None,
             summed: BTreeSet::new(),
             inputs: Vec::new(),
+            has_unnamed_inputs: false,
         }
     }
 
@@ -135,6 +139,7 @@ impl Ancestry {
             min_qualities: counted.iter().flat_map(|input| &input.ancestry.min_qualities).copied().collect(),
             summed,
             inputs: counted.iter().flat_map(MergeInput::files).cloned().collect(),
+            has_unnamed_inputs: counted.iter().any(MergeInput::has_unnamed_files),
             parents: inputs.into_iter().map(|input| input.parent).collect(),
         })
     }
@@ -157,8 +162,16 @@ fn check_reads_are_distinct(inputs: &[MergeInput]) -> anyhow::Result<()> {
             }
         }
     }
-    match overlap::shared_file(inputs.iter().map(MergeInput::files)) {
-        Some((file, places)) => refuse(places, file.shown().name),
+    if let Some((file, places)) = overlap::shared_file(inputs.iter().map(MergeInput::files)) {
+        return refuse(places, file.shown().name);
+    }
+    let adds_counts = inputs.iter().filter(|input| !input.is_empty).count() > 1;
+    match inputs.iter().find(|input| adds_counts && input.has_unnamed_files()) {
+        Some(input) => bail!(
+            "{} does not name all the files that went into it, as nothing that release 0.5.0 made on your own machine does. So a sum \
+             might count one twice. Count or merge it again, or if you know that the results share no file, give --allow-repeats",
+            input.parent.name
+        ),
         None => Ok(()),
     }
 }
@@ -196,6 +209,10 @@ impl MergeInput {
     /// The files of which it has counts.
     fn files(&self) -> &[InputSummary] {
         if self.is_empty { &[] } else { &self.ancestry.inputs }
+    }
+
+    fn has_unnamed_files(&self) -> bool {
+        !self.is_empty && (self.ancestry.has_unnamed_inputs || self.ancestry.inputs.is_empty())
     }
 
     /// Its own root, and those of which it has counts.

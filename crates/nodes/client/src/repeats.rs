@@ -5,6 +5,7 @@
 //! A coordinator compares the files of several sources.
 
 mod pipes;
+mod spellings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,7 @@ use assay_program::InputSummary;
 use indicatif::ProgressBar;
 use percent_encoding::percent_decode_str;
 
-pub(crate) use self::pipes::PipeWatch;
+pub(crate) use self::{pipes::PipeWatch, spellings::check_spellings};
 use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
 const ADVICE: &str = "If it should count each time, give --allow-repeats";

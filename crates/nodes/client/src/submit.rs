@@ -135,7 +135,7 @@ impl Client {
     ) -> anyhow::Result<(JobId, bool)> {
         match Box::pin(self.open_and_complete(request, catalog, progress)).await {
             Err(refusal) if is_conflict(&refusal) => {
-                Ok((self.job_of_same_request(request).await?.ok_or(refusal)?, true))
+                Ok((self.job_of_same_request(request, catalog).await?.ok_or(refusal)?, true))
             }
             outcome => outcome,
         }
@@ -464,7 +464,7 @@ fn is_refusal(outcome: &anyhow::Result<()>) -> bool {
 }
 
 /// Whether a file was read and proven malformed, by this client or by a notary.
-fn is_malformed(error: &anyhow::Error) -> bool {
+pub(crate) fn is_malformed(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(CutError::Malformed { .. })) || error.is::<MalformedImport>()
 }
 

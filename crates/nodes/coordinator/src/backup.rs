@@ -16,6 +16,7 @@ use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
 use assay_protocol::{Member, Roster, StorageState, stamp};
+use assay_raft::recovery::LogPosition;
 use tokio::task::spawn_blocking;
 
 use crate::{
@@ -56,6 +57,25 @@ pub fn was_restored_from(dir: &Path, unpacked: &Path) -> bool {
     backup_id(&unpacked.join(ID_NAME)).is_some_and(|id| backup_id(&dir.join(RESTORED_NAME)) == Some(id))
 }
 
+/// Which ledger a backup's file has.
+#[derive(Clone, Copy)]
+pub struct SavedLedger {
+    /// The backup's id. A copy of a stopped host has none.
+    pub backup: Option<u64>,
+    /// Where its log ends. That may differ a little between the hosts of one backup.
+    pub end: LogPosition,
+}
+
+impl SavedLedger {
+    /// The ledger that is unpacked in `dir`, if any. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
+    pub fn read(dir: &Path) -> io::Result<Option<Self>> {
+        if !assay_raft::holds_data(dir) {
+            return Ok(None);
+        }
+        Ok(assay_raft::check_copy(dir)?.map(|end| Self { backup: backup_id(&dir.join(ID_NAME)), end }))
+    }
+}
+
 /// Checks that the ledger which has been unpacked in `dir` is one for these settings, and lets a coordinator start on it.
 pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
     folder_format::check(&Config { dir: dir.into(), ..config.clone() })?;
@@ -65,7 +85,7 @@ pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
 
 /// Fails if no coordinator could start on the ledger that is set aside in `copy`.
 pub fn check_ledger_copy(copy: &Path) -> anyhow::Result<()> {
-    assay_raft::check_copy(copy).map_err(|why| {
+    assay_raft::check_copy(copy).map(drop).map_err(|why| {
         anyhow::anyhow!(
             "the ledger in {} cannot be read back: {why}. Keep your earlier backup, check this disk, and begin a new backup",
             copy.display()

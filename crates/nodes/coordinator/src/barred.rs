@@ -2,9 +2,10 @@
 //!
 //! Each coordinator keeps a list of the revoked tokens and invitations, and of the suspended accounts, beside its ledger. No backup
 //! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
-//! it answers any request.
+//! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::Path,
     sync::{
@@ -27,12 +28,13 @@ use crate::{
 };
 
 const FILE_NAME: &str = "BARRED";
-/// The file in a coordinator's folder that a restore must leave where it is.
-pub const BARRED_BEFORE_RESTORE: &str = "BARRED.before-restore";
+const BARRED_BEFORE_RESTORE: &str = "BARRED.before-restore";
+/// The files in a coordinator's folder that a restore must leave where they are.
+pub const BARRED_FILES: [&str; 2] = [FILE_NAME, BARRED_BEFORE_RESTORE];
 
 /// For the folder of a stopped coordinator, whose ledger is about to go back.
 pub fn keep_barred(dir: &Path) -> io::Result<()> {
-    // A restore is being repeated, and the other list came from its backup.
+    // The last restore's list is not logged yet. The coordinator reads both.
     if dir.join(BARRED_BEFORE_RESTORE).try_exists()? {
         return Ok(());
     }
@@ -42,14 +44,32 @@ pub fn keep_barred(dir: &Path) -> io::Result<()> {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct List {
-    tokens: Vec<Hash>,
-    invitations: Vec<Hash>,
-    accounts: Vec<String>,
+    tokens: BTreeSet<Hash>,
+    invitations: BTreeSet<Hash>,
+    accounts: BTreeSet<String>,
 }
 
 impl List {
+    fn read(dir: &Path, name: &str) -> anyhow::Result<Option<Self>> {
+        Ok(read(dir, name)?.map(|bytes| serde_json::from_slice(&bytes)).transpose()?)
+    }
+
+    fn union(mut self, other: Self) -> Self {
+        self.tokens.extend(other.tokens);
+        self.invitations.extend(other.invitations);
+        self.accounts.extend(other.accounts);
+        self
+    }
+
+    /// Only a pardon takes anybody off the list.
+    fn updated_by(&self, ledger: &Ledger) -> Self {
+        let mut kept = self.clone();
+        kept.accounts.retain(|name| ledger.members().find(name).is_none());
+        kept.union(Self::of(ledger))
+    }
+
     fn of(ledger: &Ledger) -> Self {
         let members = ledger.members();
         Self {
@@ -90,22 +110,34 @@ impl List {
 /// One coordinator's two lists.
 pub(crate) struct Barred {
     before_restore: Option<List>,
-    is_logged: AtomicBool,
-    /// What was last written.
-    saved: Arc<Mutex<Option<List>>>,
+    pub is_logged: AtomicBool,
+    current: Arc<Mutex<CurrentList>>,
+}
+
+struct CurrentList {
+    list: List,
+    is_saved: bool,
 }
 
 impl Barred {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
-        let before_restore =
-            read(dir, BARRED_BEFORE_RESTORE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
-        let before_restore = before_restore.with_context(|| {
+        let before_restore = List::read(dir, BARRED_BEFORE_RESTORE).with_context(|| {
             format!(
                 "{} is damaged. Delete it, and see that what was revoked since the backup still is",
                 dir.join(BARRED_BEFORE_RESTORE).display()
             )
         })?;
-        Ok(Self { is_logged: before_restore.is_none().into(), before_restore, saved: Arc::default() })
+        let saved = List::read(dir, FILE_NAME).unwrap_or_else(|why| {
+            tracing::warn!(%why, "the list of revocations is damaged, and is made again from the ledger");
+            None
+        });
+        let is_restored = before_restore.is_some();
+        let list = saved.unwrap_or_default().union(before_restore.unwrap_or_default());
+        Ok(Self {
+            before_restore: is_restored.then(|| list.clone()),
+            is_logged: (!is_restored).into(),
+            current: Arc::new(Mutex::new(CurrentList { list, is_saved: false })),
+        })
     }
 
     /// Fails while the ledger may let in somebody who was shut out before a restore.
@@ -137,6 +169,8 @@ async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
             "repeating the revocations and suspensions that a restore has undone"
         );
         shared.replica.propose_many(commands).await?;
+        // Workers are admitted by this coordinator's own copy of the ledger, which a read brings up to date.
+        shared.replica.read(|_| ()).await?;
     }
     shared.barred.is_logged.store(true, SeqCst);
     try_to_save(shared).await?;
@@ -151,17 +185,18 @@ pub(crate) async fn save(shared: &Shared) {
 }
 
 async fn try_to_save(shared: &Shared) -> anyhow::Result<()> {
-    let mut saved = shared.barred.saved.clone().lock_owned().await;
-    if *saved == Some(List::of(&shared.replica.peek(|ledger| Ledger::clone(ledger)))) {
+    let mut current = shared.barred.current.clone().lock_owned().await;
+    let ledger = shared.replica.peek(|ledger| Ledger::clone(ledger));
+    if current.is_saved && current.list == current.list.updated_by(&ledger) {
         return Ok(());
     }
     // A replica that is catching up knows less than its list does.
     let ledger = shared.replica.read(|ledger| Ledger::clone(ledger)).await?;
     let dir = shared.config.dir.clone();
     let write = move || {
-        let list = List::of(&ledger);
+        let list = current.list.updated_by(&ledger);
         replace(&dir, FILE_NAME, &serde_json::to_string(&list)?)?;
-        *saved = Some(list);
+        *current = CurrentList { list, is_saved: true };
         Ok(())
     };
     spawn_blocking(write).await?

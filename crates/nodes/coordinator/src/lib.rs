@@ -51,15 +51,18 @@ use assay_https::{StreamListener, only_for};
 use assay_program::Catalog;
 use assay_protocol::Build;
 use assay_raft::Replica;
-pub use assay_raft::{MEMBER_IDS_MAX, lock};
+pub use assay_raft::{MEMBER_IDS_MAX, lock, recovery::LogPosition};
 use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
-    backup::{accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup, was_restored_from},
-    barred::{BARRED_BEFORE_RESTORE, keep_barred},
+    backup::{
+        SavedLedger, accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup,
+        was_restored_from,
+    },
+    barred::{BARRED_FILES, keep_barred},
     config::{Config, WebsiteConfig},
     rotation::root_token_hash,
 };

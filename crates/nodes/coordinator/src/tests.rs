@@ -372,3 +372,14 @@ async fn a_coordinator_fails_when_one_of_its_parts_ends_or_panics() {
         assert!(failure.unwrap_err().to_string().contains("a part of the coordinator has stopped"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_worker_is_admitted_until_the_revocations_from_before_a_restore_are_logged() {
+    let grid = Grid::start().await;
+    let invitation = Some(grid.invite(None).await);
+    for is_logged in [false, true] {
+        grid.node(0).barred.is_logged.store(is_logged, std::sync::atomic::Ordering::SeqCst);
+        let heard = grid.dial(0, fresh_key(), Join { build: build(), invitation }).await.hear().await;
+        assert_eq!(matches!(heard, Some(ToRunner::Welcome(_))), is_logged, "{heard:?}");
+    }
+}

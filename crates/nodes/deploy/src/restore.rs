@@ -5,18 +5,23 @@
 
 mod archive;
 mod place;
+mod point;
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use assay_coordinator::SavedLedger;
 use assay_https::OwnIncarnation;
 use assay_protocol::Incarnation;
 
-use self::place::NodeFolder;
 pub(crate) use self::place::is_restores_own;
+use self::{
+    place::NodeFolder,
+    point::{Fit, RestorePoint},
+};
 use crate::host_settings::{HostSettings, SettingsFiles};
 
 /// No node starts in a folder that has this file. A notary's backup has it, and so has any folder while it is being replaced.
@@ -68,11 +73,14 @@ impl Restore {
             let folders = Vec::from_iter(ledger.iter().chain(&store));
             let saved =
                 first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
-            let incarnation = self.choose_incarnation(&folders, &saved)?;
+            let found = ledger.as_ref().map_or(Ok(None), |folder| SavedLedger::read(folder.draft()));
+            let point = found.map(|found| found.map(|ledger| RestorePoint::of(ledger, &saved)));
+            let incarnation = self.choose_incarnation(&folders, &saved, *point.as_ref().unwrap_or(&None))?;
             if let Some((config, folder)) = coordinator.as_ref().zip(ledger.as_ref()) {
-                accept_ledger(
+                self.accept_ledger(
                     config,
                     folder,
+                    point,
                     (self.this_host && incarnation != saved).then_some(&incarnation),
                 )?;
             }
@@ -112,7 +120,12 @@ impl Restore {
         Ok(())
     }
 
-    fn choose_incarnation(&self, folders: &[&NodeFolder], saved: &Incarnation) -> Result<Incarnation> {
+    fn choose_incarnation(
+        &self,
+        folders: &[&NodeFolder],
+        saved: &Incarnation,
+        point: Option<RestorePoint>,
+    ) -> Result<Incarnation> {
         match self.incarnation.clone() {
             Some(given) => {
                 ensure!(
@@ -129,10 +142,52 @@ impl Restore {
                 }
                 Ok(given)
             }
-            None if self.whole_grid => Ok(format!("{:012x}", rand::random::<u64>() >> 16).parse()?),
+            None if self.whole_grid => match point {
+                Some(point) => Ok(point.new_name()),
+                None => Ok(format!("{:012x}", rand::random::<u64>() >> 16).parse()?),
+            },
             // The grid may have been restored from this very backup.
             None => Ok(first_named(folders.iter().map(|folder| folder.dir()))?.unwrap_or(saved.clone())),
         }
+    }
+
+    /// A ledger that `joins` another incarnation may have the history which that one gave up, and could then never catch up. An empty one can.
+    fn accept_ledger(
+        &self,
+        config: &assay_coordinator::Config,
+        folder: &NodeFolder,
+        point: io::Result<Option<RestorePoint>>,
+        joins: Option<&Incarnation>,
+    ) -> Result<()> {
+        let began_from_it = OwnIncarnation::read(folder.dir())?.as_ref() == joins
+            && assay_coordinator::was_restored_from(folder.dir(), folder.draft());
+        assay_coordinator::accept_restored(config, folder.draft())?;
+        let can_catch_up =
+            (self.this_host || self.incarnation.is_some()) && config.roster.coordinators.len() > 1;
+        let first = self.incarnation.as_ref().filter(|_| self.whole_grid).and_then(RestorePoint::named_by);
+        let flaw = match point.map(|own| Some(own?.fit_beside(first?))) {
+            Err(why) if why.kind() != io::ErrorKind::InvalidData => {
+                bail!("cannot check the file's ledger: {why}")
+            }
+            Err(why) if !can_catch_up => {
+                bail!("the file's ledger is damaged: {why}. Begin on another host, or take another backup")
+            }
+            Err(_) => "has a damaged ledger",
+            Ok(Some(Fit::Later)) => bail!(
+                "this file is of a later backup than the first host's, so the grid would go on from it instead. Give this host's file \
+                 of the first host's backup. If it has none, give this one as `--retired FILE`, which takes only its store. \
+                 If the later backup is the one that you want, begin again on this host, without --incarnation"
+            ),
+            Ok(fit) if fit == Some(Fit::OtherHistory) || joins.is_some() && !began_from_it => {
+                "is of another incarnation"
+            }
+            Ok(_) => return Ok(()),
+        };
+        eprintln!(
+            "The file {flaw}, so only its store is restored. The ledger will come from the other hosts."
+        );
+        folder.empty_draft()?;
+        assay_coordinator::accept_restored(config, folder.draft())
     }
 
     fn say_what_is_next(&self, incarnation: &Incarnation) {
@@ -169,25 +224,6 @@ pub(crate) fn note_start(dir: &Path) -> Result<()> {
 fn has_run_under(dir: &Path, name: &Incarnation) -> io::Result<bool> {
     let is_amid_restore = [NOT_RESTORED, NOT_STARTED].iter().any(|mark| dir.join(mark).exists());
     Ok(!is_amid_restore && OwnIncarnation::read(dir)?.as_ref() == Some(name))
-}
-
-/// A ledger that `joins` another incarnation may have the history which that one gave up, and could then never catch up. An empty one can.
-fn accept_ledger(
-    config: &assay_coordinator::Config,
-    folder: &NodeFolder,
-    joins: Option<&Incarnation>,
-) -> Result<()> {
-    let began_from_it = OwnIncarnation::read(folder.dir())?.as_ref() == joins
-        && assay_coordinator::was_restored_from(folder.dir(), folder.draft());
-    assay_coordinator::accept_restored(config, folder.draft())?;
-    if joins.is_some() && !began_from_it {
-        eprintln!(
-            "The file is of another incarnation, so only its store is restored. The ledger will come from the other hosts."
-        );
-        folder.empty_draft()?;
-        assay_coordinator::accept_restored(config, folder.draft())?;
-    }
-    Ok(())
 }
 
 fn first_named<'a>(dirs: impl Iterator<Item = &'a Path>) -> Result<Option<Incarnation>> {

@@ -16,6 +16,35 @@ pub fn shown_name(name: &str) -> String {
     shown.replace(char::is_control, " ")
 }
 
+/// The name for a message that refuses it. That may be a mistyped URL, in which there is no telling where the password ends.
+pub fn refused_name(name: &str) -> String {
+    let (is_url, rest) = match name.split_once("://") {
+        Some((scheme, rest)) if scheme.bytes().all(|letter| letter.is_ascii_alphanumeric()) => (true, rest),
+        // A drive of Windows is no user.
+        _ => (false, name.get(2..).unwrap_or(name)),
+    };
+    let user = rest.rsplit_once('@').map_or("", |(user, _)| user);
+    if user.contains(':') && (!is_url || user.contains(['/', '?', '#'])) {
+        return "a name that seems to have a password (in a URL's, write / as %2F, ? as %3F, # as %23 and @ as %40)".into();
+    }
+    shown_name(name)
+}
+
+#[test]
+fn a_refused_name_has_no_password_however_it_was_mistyped() {
+    for start in
+        ["https://", "HTTPS://", "https:/", "https//", " https://", "\"https://", "git+ssh://", "s3://", ""]
+    {
+        for password in ["secret", "secret/x", "12/secret", "12?secret", "x@secret/y", "secret#"] {
+            let shown = refused_name(&format!("{start}ann:{password}@host/a.fq"));
+            assert!(!shown.contains("secret") && !shown.contains("12"), "{shown}");
+        }
+    }
+    for name in ["https://host:8443/a.fq", "https://host/a@b.fq", "C:/ann@lab/a.fq", "runs/a@b.fq"] {
+        assert_eq!(refused_name(name), name);
+    }
+}
+
 #[test]
 fn a_shown_name_has_no_secret_and_no_line_break() {
     for (name, shown) in [

@@ -29,7 +29,7 @@ use crate::{
     StartError, StateMachine,
     feed::Published,
     health::FORKED,
-    recovery::DiskTrust,
+    recovery::{DiskTrust, LogPosition},
     types::{MEMBERS_MAX, Vote, genesis, position},
 };
 
@@ -38,6 +38,7 @@ const LOG_NAME: &str = "log.redb";
 const DAMAGED_NAME: &str = "damaged";
 /// Marks the folder of a member that has [forked](DiskTrust::Forked). It is a plain file, for the operator to delete.
 const FORKED_NAME: &str = "FORKED";
+const OLD_SNAPSHOT: &str = "its snapshot is older than its log";
 
 /// Prepares one member's folder for a brand-new cluster. Do it once on each member, and never again: an empty
 /// folder is otherwise taken for a lost disk, which is what keeps a wiped cluster from quietly starting afresh. So is a
@@ -64,15 +65,21 @@ pub fn is_copy(dir: &Path) -> bool {
     Disk::open(&dir.join(LOG_NAME)).and_then(|disk| disk.load()).is_ok_and(|contents| contents.is_copy)
 }
 
-/// Fails if the copy of a member's files in `dir` is damaged. Opening a log writes to it, so that is checked in a temporary folder.
-pub fn check_copy(dir: &Path) -> io::Result<()> {
+/// Where the log ends in the copy of a member's files in `dir`. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
+///
+/// Opening a log writes to it, so that is checked in a temporary folder.
+pub fn check_copy(dir: &Path) -> io::Result<Option<LogPosition>> {
     let scratch = tempfile::tempdir()?;
     fs::copy(dir.join(LOG_NAME), scratch.path().join(LOG_NAME))?;
-    Disk::open(&scratch.path().join(LOG_NAME))?.load()?;
-    match fs::File::open(dir.join(snapshots::NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        snapshot => snapshots::verify(&mut snapshot?).map(drop),
+    let log = Disk::open(&scratch.path().join(LOG_NAME))?.load()?;
+    let snapshot_end = match fs::File::open(dir.join(snapshots::NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        snapshot => snapshots::verify(&mut snapshot?)?.last_log_id,
+    };
+    if log.purged > snapshot_end {
+        return Err(damage(OLD_SNAPSHOT));
     }
+    Ok(log.entries.last_key_value().map(|(_, entry)| entry.log_id).max(snapshot_end).map(position))
 }
 
 /// Keeps a member from starting on this folder's log, if it has one, until the file is dropped. It fails if one is running.
@@ -141,7 +148,7 @@ impl<M: StateMachine> Storage<M> {
         let published = Arc::new(Published::new());
         let applier = Applier::load(snapshots.clone(), published.clone()).map_err(failed)?;
         if contents.purged > applier.meta().last_log_id {
-            return Err(failed(damage("its snapshot is older than its log")));
+            return Err(failed(damage(OLD_SNAPSHOT)));
         }
         if let Some(applied) = contents.applied {
             let snapshot = published.history().borrow().clone();

@@ -1,5 +1,7 @@
 //! A backup starts only through `assay restore`, and a host that a whole restore leaves out neither undoes it nor loses a file.
 
+mod files;
+
 use std::{fs, path::Path, process::Command, time::Duration};
 
 use assay_dataflow::JobId;
@@ -31,6 +33,13 @@ fn finished_job(cluster: &Cluster, seed: u64) -> JobId {
 fn back_up(cluster: &Cluster, hosts: usize) {
     run(cluster, "cluster begin-backup").unwrap();
     (0..hosts).for_each(|host| _ = save_host(cluster, host).unwrap());
+    run(cluster, "cluster end-backup").unwrap();
+}
+
+/// The files are called `DAY-HOST.tar`.
+fn back_up_on(cluster: &Cluster, hosts: usize, day: &str) {
+    run(cluster, "cluster begin-backup").unwrap();
+    (0..hosts).for_each(|host| _ = on_host(cluster, host, &format!("backup-host {day}-{host}.tar")).unwrap());
     run(cluster, "cluster end-backup").unwrap();
 }
 

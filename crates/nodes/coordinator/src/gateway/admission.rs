@@ -24,6 +24,7 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
     if shared.config.roster.is_notary(runner) {
         return check_format(shared, &join.build);
     }
+    shared.barred.check_is_logged().map_err(|_| AdmissionError::Undecided)?;
     if shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok() {
         return check_account(shared, runner, join).await;
     }

@@ -31,8 +31,9 @@ pub(crate) fn is_restores_own(name: &OsStr) -> bool {
 
 fn stays(name: &OsStr) -> bool {
     is_restores_own(name)
-        || [NOT_RESTORED, LOCK, assay_coordinator::BARRED_BEFORE_RESTORE, "lost+found"]
+        || [NOT_RESTORED, LOCK, "lost+found"]
             .iter()
+            .chain(&assay_coordinator::BARRED_FILES)
             .any(|it| name == *it)
 }
 

@@ -1,26 +1,27 @@
 //! Holding a sample sheet against the dataset that was kept with it.
 //!
 //! Which sample a record belongs to was settled when it was cut. A sheet whose files have since been swapped or replaced says
-//! otherwise, so it is refused. Only names are compared, since the files, objects and results themselves may be gone.
+//! otherwise, so it is refused. Names are compared, and so are the contents of those files that are still on this machine.
 
 use std::{
     collections::BTreeMap,
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use assay_api::{
     DatasetContents,
     notary::{KeyPattern, RESULT_SCHEME, in_result},
 };
 use assay_dataflow::JobId;
-use assay_program::shown_name;
+use assay_program::{InputFile, InputSummary, shown_name};
 use assay_sandbox::SampleSheet;
 
 use super::{Expansions, expand_sheet, is_bucket_pattern};
 use crate::{
     Client,
     input::{is_result, is_url},
+    result_folder::on_every_core,
 };
 
 const ADVICE: &str =
@@ -43,7 +44,21 @@ pub(super) async fn fit(
         expansions.insert(cell.clone().into(), if files.is_empty() { vec![cell] } else { files });
     }
     let kept: Vec<_> = dataset.files.iter().map(|file| file.name.as_str()).collect();
-    check_same(&expand_sheet(sheet, &expansions)?, sheet_path.parent().unwrap_or(sheet_path), &kept)
+    let given = expand_sheet(sheet, &expansions)?;
+    check_same(&given, sheet_path.parent().unwrap_or(sheet_path), &kept)?;
+    let mut pairs = Vec::from_iter(given.into_iter().zip(dataset.files.clone()));
+    pairs.retain(|(path, _)| path.is_file());
+    let check = move || on_every_core(&pairs, |(path, kept)| check_contents(path, kept));
+    tokio::task::spawn_blocking(check).await?.map(drop)
+}
+
+/// Another study may name its files alike, and two files may have changed names.
+fn check_contents(path: &Path, kept: &InputSummary) -> anyhow::Result<()> {
+    let file = InputFile::at(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let is_same =
+        file.bytes() == Some(kept.bytes) && (kept.sha256.is_none() || kept.sha256 == Some(file.sha256()?));
+    ensure!(is_same, "{} has other contents than the dataset's {}. {ADVICE}", file.name, kept.name);
+    Ok(())
 }
 
 impl KeptNames<'_> {

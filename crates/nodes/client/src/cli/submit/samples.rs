@@ -31,9 +31,10 @@ use crate::{
         wait::{ensure_finalized, wait},
     },
     input::{is_result, is_url},
+    keys::without_default_offset,
     measured_input::MeasuredInput,
     repeats,
-    submit::is_conflict,
+    submit::{is_conflict, is_malformed},
 };
 
 /// Once this format is active, every coordinator can say what a key has made.
@@ -129,9 +130,10 @@ impl Submit {
         }
         self.read_args.repeats.check(InputSource::inspect(&local)?.local_files())?;
         if !urls.is_empty() {
-            let measured = MeasuredInput::Urls(&urls, grid.connect()?.measure(&urls).await?);
+            let measured = grid.connect()?.measure(&urls).await?;
             if !self.read_args.repeats.allow_repeats {
-                repeats::check_names(&measured)?;
+                repeats::check_names(&MeasuredInput::Urls(&urls, measured.clone()))?;
+                repeats::check_spellings(&measured.files)?;
             }
         }
         Ok(inputs)
@@ -153,9 +155,7 @@ impl Submit {
         input: &InputSource,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
-        // A job that was not told the encoding has read Phred+33. A later sample may make the user say so.
-        let quality_offset = planner.params.quality_offset.filter(|&offset| offset != 33);
-        let (params, choices) = (Params { quality_offset, ..planner.params }, planner.choices());
+        let (params, choices) = (without_default_offset(planner.params), planner.choices());
         let by_paths = |files: &[PathBuf]| {
             let files: Vec<_> = files.iter().map(|file| describe(file)).collect();
             Hash::of_value("assay sample", &(&self.key, name, files, params, &choices)).to_string()
@@ -178,7 +178,16 @@ impl Submit {
             let files = if *key == keys[0] { rows } else { &sorted };
             Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity)).await
         };
-        let refusal = match upload(key, as_before).await {
+        let outcome = match upload(key, as_before).await {
+            // Without the encoding that is stated now, the files cannot be read as the earlier job's were.
+            Err(error)
+                if is_malformed(&error) && as_before.params != planner.params && !input.has_pipes() =>
+            {
+                upload(key, planner).await
+            }
+            outcome => outcome,
+        };
+        let refusal = match outcome {
             // Another study may have taken the key while this sample was being sent.
             Err(refusal) if is_conflict(&refusal) && client.key_use(key).await?.is_some() => refusal,
             outcome => return outcome,

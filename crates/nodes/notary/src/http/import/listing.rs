@@ -9,7 +9,7 @@ use assay_api::{
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
-use assay_program::shown_name;
+use assay_program::{refused_name, shown_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Url;
 use tokio::task::coop::consume_budget;
@@ -67,11 +67,12 @@ async fn find(
         return Ok(results.find(url).await?.iter().map(StoredFile::listed).collect());
     }
     let explain = |cause: Cause, why: String| cause.because(format!("{}: {why}", shown_name(url)));
+    let refuse = |why: String| invalid(format!("{}: {why}", refused_name(url)));
     if let Some(path) = url.strip_prefix(BUCKET_SCHEME) {
-        let (bucket, name, key) = origins.bucket(path).map_err(|why| explain(Cause::Invalid, why))?;
+        let (bucket, name, key) = origins.bucket(path).map_err(refuse)?;
         return bucket::find(&**bucket, name, key).await;
     }
-    let file = origins.archives.file(url).map_err(|why| explain(Cause::Invalid, why))?;
+    let file = origins.archives.file(url).map_err(refuse)?;
     let mut patience = Patience::default();
     loop {
         match file.look_up().await {

@@ -71,3 +71,15 @@ fn only_its_owner_may_read_a_datasets_parts_back() {
     let for_the_result = block_on(scene.cluster.client().download_capability(first.id)).unwrap();
     assert_eq!(get(&range, &for_the_result.capability).status(), 403);
 }
+
+#[test]
+fn a_dataset_is_not_read_with_the_sheet_of_another_study_that_names_its_files_alike() {
+    let scene = Scene::new(1);
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,b.fq\n");
+    let first = scene.job("--keep-input --pipeline each --samples sheet.csv");
+    let words = format!("--pipeline each dataset:{} --samples other/sheet.csv", first.dataset.unwrap());
+    scene.run("mkdir other; cp sheet.csv a.fq b.fq other");
+    assert_eq!(scene.job(&words).root.unwrap(), first.root.unwrap());
+    scene.run("cp a.fq other/b.fq; cp b.fq other/a.fq");
+    scene.expect_refusal(&words, "has other contents");
+}

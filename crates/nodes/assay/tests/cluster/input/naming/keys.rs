@@ -141,3 +141,32 @@ fn a_source_is_cut_as_by_the_release_that_opened_its_upload() {
     let source = block_on(scene.cluster.client().upload_sources(id)).unwrap().sources.remove(0).unwrap();
     assert_eq!(BTreeSet::from_iter(source.parts.iter().map(|part| part.hash)), earlier.into_inner().unwrap());
 }
+
+/// A read whose qualities are good in Phred+33, and poor in Phred+64.
+fn read_of_unclear_encoding() -> String {
+    format!("@a\n{}\n+\n{}\n", "GATTACAGGC".repeat(6), "AAFILM".repeat(10))
+}
+
+#[test]
+fn equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise() {
+    let scene = Scene::new(1);
+    scene.write("noted.fa", &format!(">a\n{0}\n;a cat\n{0}\n", "GATTACAGGC".repeat(4)));
+    let first = scene.job("--key noted a.fq noted.fa").id;
+    assert_eq!(scene.job("--key noted a.fq noted.fa").id, first);
+    scene.expect_refusal("--key noted noted.fa a.fq", "the comment lines of noted.fa");
+}
+
+#[test]
+fn a_stated_encoding_holds_for_a_sample_whose_key_an_earlier_study_has_taken() {
+    let scene = Scene::new(1);
+    scene.run("mkdir march april; printf 'sample,file\nann,reads.fq\n' | tee march/s.csv april/s.csv");
+    scene.write("march/reads.fq", &read_of_unclear_encoding().replace("ILM", ":,#"));
+    scene.write("april/reads.fq", &read_of_unclear_encoding());
+    scene.run("assay job submit --wait --min-quality 20 --samples march/s.csv");
+    let flags = "--min-quality 20 --quality-offset 33";
+    let submit = format!("assay job submit --wait {flags} --samples april/s.csv");
+    let printed = scene.run(&submit);
+    let job = printed.strip_prefix("ann\t").unwrap().parse().unwrap();
+    assert_eq!(scene.cluster.status(job).unwrap().root, scene.reference(&format!("{flags} april/reads.fq")));
+    assert_eq!(scene.run(&submit), printed);
+}

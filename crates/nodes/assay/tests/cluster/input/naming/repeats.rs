@@ -44,3 +44,13 @@ fn a_pipe_that_repeats_another_input_is_refused_without_checksums_and_without_a_
     }
     assert_eq!(scene.job("--no-checksums a.fq <(cat b.fq)").root, scene.reference("<(cat a.fq) b.fq"));
 }
+
+#[test]
+fn two_samples_cannot_have_one_object_under_two_spellings() {
+    let scene = Scene::new(1);
+    for spelling in ["a.fq", "%61.fq"] {
+        let url = format!("{}/lab/{spelling}", scene.bucket.endpoint());
+        scene.write("sheet.csv", &format!("sample,file\nann,s3://lab/a.fq\nbo,{url}\n"));
+        scene.expect_refusal("--samples sheet.csv", "is given more than once");
+    }
+}

@@ -1,0 +1,111 @@
+//! Restores from files of several days, and from damaged ones.
+
+use assay_lab::waiting::block_on;
+
+use super::*;
+
+#[test]
+fn a_later_days_file_on_one_host_does_not_undo_a_whole_restore() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 1");
+    let deleted = finished_job(&cluster, 1);
+    ["sunday", "monday"].iter().for_each(|day| back_up_on(&cluster, 3, day));
+    run(&cluster, &format!("job delete {deleted}")).unwrap();
+    back_up_on(&cluster, 3, "tuesday");
+    (0..3).for_each(|host| stop(&mut cluster, host));
+    let name = on_host(&cluster, 0, "restore --whole-grid monday-0.tar").unwrap();
+    let restore =
+        |host, files| on_host(&cluster, host, &format!("restore --whole-grid --incarnation {name} {files}"));
+    restore(1, "sunday-1.tar").unwrap();
+    let later = restore(2, "tuesday-2.tar");
+    if later.is_err() {
+        restore(2, "--retired tuesday-2.tar").unwrap();
+    }
+    (0..3).for_each(|host| start(&mut cluster, host));
+    cluster.await_trusted().unwrap();
+    fetch(&cluster, deleted);
+    assert!(later.unwrap_err().contains("of a later backup"));
+}
+
+fn revoke(cluster: &Cluster, name: &str) {
+    let token = block_on(cluster.client().tokens()).unwrap().into_iter().find(|token| token.name == name);
+    run(cluster, &format!("token revoke {}", token.unwrap().id)).unwrap();
+}
+
+#[test]
+fn a_token_stays_revoked_through_the_restore_of_a_ledger_that_does_not_know_it() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    back_up_on(&cluster, 1, "monday");
+    let token = crate::storage::token(&cluster, "eve");
+    back_up_on(&cluster, 1, "tuesday");
+    revoke(&cluster, "eve");
+    for day in ["monday", "tuesday"] {
+        stop(&mut cluster, 0);
+        on_host(&cluster, 0, &format!("restore --whole-grid {day}-0.tar")).unwrap();
+        // An operator's order has the list saved before it is answered. The second start reads that list.
+        for life in ["first", "second"] {
+            start(&mut cluster, 0);
+            cluster.await_trusted().unwrap();
+            crate::storage::token(&cluster, life);
+            revoke(&cluster, life);
+        }
+    }
+    let said = cluster.command(["job", "list"]).env("ASSAY_TOKEN", token).succeed().unwrap_err().to_string();
+    assert!(said.contains("revoked"), "{said}");
+}
+
+/// Saves a stopped host's ledger as `damaged.tar`, with a snapshot that fails its hash.
+fn save_damaged_ledger(cluster: &Cluster) {
+    let ledger = &cluster.node("coordinator-0").unwrap().dir;
+    let save =
+        r#"cp -a "$0" coordinator && seq 100 >coordinator/snapshot && tar -cf damaged.tar coordinator"#;
+    Command::new("sh").args(["-c", save]).arg(ledger).current_dir(cluster.dir()).succeed().unwrap();
+}
+
+#[test]
+fn a_damaged_ledger_replaces_no_grids_only_one() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    stop(&mut cluster, 0);
+    save_damaged_ledger(&cluster);
+    for name in ["", "--incarnation second"] {
+        let said = on_host(&cluster, 0, &format!("restore --whole-grid {name} damaged.tar")).unwrap_err();
+        assert!(said.contains("ledger is damaged"), "{said}");
+    }
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+}
+
+#[test]
+fn one_host_is_restored_without_its_damaged_ledger_and_keeps_its_list_of_revocations() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 0");
+    stop(&mut cluster, 0);
+    save_damaged_ledger(&cluster);
+    let dir = cluster.node("coordinator-0").unwrap().dir.clone();
+    let list = r#"{"tokens":[],"invitations":[],"accounts":["eve"]}"#;
+    fs::write(dir.join("BARRED"), list).unwrap();
+    on_host(&cluster, 0, "restore --this-host damaged.tar").unwrap();
+    assert_eq!(fs::read_to_string(dir.join("BARRED")).unwrap(), list);
+    assert!(!dir.join("snapshot").exists());
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+}
+
+#[test]
+fn a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 1");
+    let job = finished_job(&cluster, 1);
+    back_up(&cluster, 3);
+    crate::backups::restore(&mut cluster, 3);
+    stop(&mut cluster, 2);
+    let dirs = ROLES.map(|role| cluster.node(&format!("{role}-2")).unwrap().dir.clone());
+    dirs.iter().for_each(|dir| fs::remove_file(dir.join("INCARNATION")).unwrap());
+    start(&mut cluster, 2);
+    ["coordinator-2", "notary-2"].iter().for_each(|node| await_status(&cluster, node, "another incarnation"));
+    fetch(&cluster, job);
+    assert!(has_result(&dirs[1].join("store"), job));
+
+    stop(&mut cluster, 2);
+    let name = cluster.node("coordinator-0").unwrap().dir.join("INCARNATION");
+    dirs.iter().for_each(|dir| _ = fs::copy(&name, dir.join("INCARNATION")).unwrap());
+    start(&mut cluster, 2);
+    cluster.await_trusted().unwrap();
+}
