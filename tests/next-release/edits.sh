@@ -42,10 +42,10 @@ edit core/ledger/src/format.rs \
     's/6 => Some\(Self::V6\),/& 7 => Some(Self::V7),/' \
     's/Self::V6 => 6,/& Self::V7 => 7,/' \
     's/5 => self.migrate_to_5/7 => self.keys.migrate(), &/'
-add_variant core/ledger/src/format/snapshot.rs Versioned 'V7(Box<Ledger>)'
+add_variant core/ledger/src/format/snapshot.rs Versioned 'V7(Box<(Ledger, AddedIn6)>)'
 edit core/ledger/src/format/snapshot.rs \
     's/"Versioned", 4,/"Versioned", if self.0.format() < 7 { 4 } else { 5 },/' \
-    's/Versioned::V4\(ledger\)/Versioned::V7(mut ledger) => { ledger.keys.is_hashed = true; *ledger } &/' \
+    's/Versioned::V4\(ledger\)/Versioned::V7(mut both) => { both.0.keys.is_hashed = true; Ledger { added: both.1, ..both.0 } } &/' \
     's/keys: self.keys/keys: super::Keys { jobs: self.keys, is_hashed: false }/'
 append core/ledger/src/format.rs <<'RUST'
 type Key = (String, String);

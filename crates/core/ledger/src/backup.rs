@@ -66,7 +66,9 @@ impl Ledger {
     }
 
     pub(crate) fn end_backup(&mut self, id: u64) -> Outcome {
-        self.backup.take_if(|backup| backup.id == id);
+        if self.backup.take_if(|backup| backup.id == id).is_some() {
+            self.added.held = Default::default();
+        }
         Outcome::Done
     }
 }

@@ -56,10 +56,9 @@ impl Ledger {
         }
         let retention = self.retention.map_or(Duration::MAX, |it| Duration::from_secs(it.seconds));
         let shortest = clock.now.saturating_sub(clock.latest_start).min(retention);
-        self.datasets
-            .iter()
-            .any(|(_, dataset)| dataset.has_age())
-            .then(|| (shortest / 10).clamp(TICK_PERIOD_MIN, TICK_PERIOD_MAX))
+        let has_ages = self.datasets.iter().any(|(_, dataset)| dataset.has_age());
+        let for_ages = has_ages.then(|| (shortest / 10).clamp(TICK_PERIOD_MIN, TICK_PERIOD_MAX));
+        for_ages.into_iter().chain(self.added.queue.tick_period()).min()
     }
 
     /// How much longer a job's result is kept, if there is a retention period and the result is not published.
@@ -80,6 +79,7 @@ impl Ledger {
         }
         let now = from.saturating_add(elapsed);
         self.clock.now = now;
+        self.added.queue.expire(from);
         for id in self.datasets.fresh().clone() {
             self.datasets.update(id, |dataset| dataset.since = Some(now));
             self.clock.latest_start = now;
@@ -141,8 +141,16 @@ impl Ledger {
         if self.upload(id).is_none() {
             return Outcome::Refused(Refusal::UnknownJob);
         }
-        self.datasets.touch(DatasetId::Input(id));
+        if !self.is_claim_ageing(id) {
+            self.datasets.touch(DatasetId::Input(id));
+        }
         Outcome::Done
+    }
+
+    /// Only a new part makes an upload that has its claim young again, or a client that keeps restarting would hold that for ever.
+    /// Such an upload is at most [`CLAIM_IDLE_MAX`] old, which its week can spare.
+    pub(crate) fn is_claim_ageing(&self, id: JobId) -> bool {
+        self.format() >= 6 && self.open_upload(id).is_ok_and(|(_, open)| open.has_claim)
     }
 
     /// As [`keep_upload`](Self::keep_upload), or begins the retention period of an ended job's kept input afresh.

@@ -204,6 +204,10 @@ pub enum Command {
         /// The fuel that its worker says it has used, if it has said.
         fuel: Option<std::time::Duration>,
     },
+    /// As [`Measured`](Self::Measured), with the first notary of that one's site.
+    MeasuredAt(Box<StoreMeasure>, NodeId),
+    /// Gives an upload that waits for room a place in the queue, or renews that.
+    Wait(Box<crate::Waiter>),
 }
 
 impl Command {
@@ -238,7 +242,7 @@ pub enum Outcome {
     Opened(JobId),
     /// The command is about a state that has since changed. It had no effect.
     Stale,
-    /// The command is not allowed. It had no effect.
+    /// The command is not allowed. It had no effect, except that a wait for room may be noted.
     Refused(Refusal),
 }
 
@@ -442,6 +446,33 @@ pub enum Refusal {
     /// The order's token is neither the owner's nor an operator's.
     #[error("only its owner or an operator may change that, so nothing was changed")]
     NotPermitted,
+    /// As [`RoomTaken`](Self::RoomTaken), while a backup keeps what has been deleted.
+    #[error(
+        "the store is full for now: the job needs {}, and nothing is freed until the backup that is under way has ended", ByteSize(*.wanted).display().si()
+    )]
+    RoomHeld {
+        /// How many bytes.
+        wanted: u64,
+    },
+    /// There is room, but an upload that has waited longer needs it.
+    #[error("the store is full for now: the job needs {}, and one that has waited longer comes first", ByteSize(*.wanted).display().si())]
+    RoomReserved {
+        /// How many bytes.
+        wanted: u64,
+    },
+    /// The ledger's sums could not hold this size.
+    #[error(
+        "a job's input, and its result, must each be smaller than {}",
+        ByteSize(crate::room::GRANT_BYTES_MAX)
+    )]
+    BeyondAnyStore,
+}
+
+impl Refusal {
+    /// Whether it is for room that will come.
+    pub fn is_for_now(&self) -> bool {
+        matches!(self, Self::RoomTaken { .. } | Self::RoomHeld { .. } | Self::RoomReserved { .. })
+    }
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

@@ -64,7 +64,7 @@ impl Job {
         let mut points = BTreeMap::<AccountId, u64>::new();
         for (&(account, stage), &runs) in self.vouching_runs.iter().filter(|&(_, &runs)| runs > 0) {
             let earned = points.entry(account).or_default();
-            // Only zettabytes of input could overflow a sum of points. It wraps, as it did when old logs were first applied.
+            // Only zettabytes of input could overflow this, and format 6 refuses those. It wraps, as it did when old logs were first applied.
             *earned = earned.wrapping_add(runs.wrapping_mul(per_run[usize::from(stage)]));
         }
         let mut all: Vec<_> =

@@ -3,7 +3,7 @@
 //! A job has two: its input, which an upload appends to until it is closed, and its result. Quotas, room, expiry, and what the
 //! notaries keep or delete all follow from this one table.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{DatasetName, JobId};
@@ -11,7 +11,12 @@ use assay_protocol::{Needed, StorageState};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{ClosedInput, Ledger, load::Load, open_upload::OpenUpload, room::Footprint};
+use crate::{
+    ClosedInput, Ledger,
+    load::Load,
+    open_upload::OpenUpload,
+    room::{Footprint, unevenness},
+};
 
 /// Identifies a dataset by the job under whose id the store keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +37,9 @@ pub(crate) struct Dataset {
     /// The [clock](Ledger::clock) at the first tick after it was last used, once that tick has come.
     pub since: Option<Duration>,
     pub contents: Contents,
+    /// The [`unevenness`] of its parts, which [`Datasets::insert`] puts in its grant. No snapshot has it.
+    #[serde(skip)]
+    pub unevenness: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,6 +96,16 @@ impl Sums {
     }
 }
 
+impl Contents {
+    fn unevenness(&self) -> u64 {
+        match self {
+            Self::Uploading(upload) => unevenness(&upload.pieces, 0),
+            Self::Input(input) => unevenness(BTreeSet::from_iter(input.parts.iter()), 0),
+            Self::Outputs | Self::Result { .. } => 0,
+        }
+    }
+}
+
 impl Dataset {
     /// One that is empty, and has no room yet.
     pub fn new(owner: &str, contents: Contents) -> Self {
@@ -97,6 +115,7 @@ impl Dataset {
             grant: Footprint::default(),
             load: Load::default(),
             since: None,
+            unevenness: contents.unevenness(),
             contents,
         }
     }
@@ -135,9 +154,11 @@ impl Dataset {
 
 impl Datasets {
     pub fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let stored = Self::deserialize(from)?;
-        let names = stored.iter().filter_map(|(id, dataset)| Some((dataset.kept_name()?, id))).collect();
-        Ok(Self { names, ..stored })
+        let mut datasets = Self::deserialize(from)?;
+        for job in Vec::from_iter(datasets.inputs().map(|(job, _)| job)) {
+            datasets.update(DatasetId::Input(job), |it| it.unevenness = it.contents.unevenness());
+        }
+        Ok(datasets)
     }
 
     /// The kept input of this name.
@@ -185,8 +206,9 @@ impl Datasets {
         self.lasting
     }
 
-    pub fn insert(&mut self, id: DatasetId, dataset: Dataset) {
+    pub fn insert(&mut self, id: DatasetId, mut dataset: Dataset) {
         self.remove(id);
+        dataset.grant.unevenness = dataset.unevenness;
         self.count(&dataset, u64::wrapping_add);
         if let (DatasetId::Input(job), Contents::Uploading(_)) = (id, &dataset.contents) {
             self.uploads.insert(job);
@@ -224,6 +246,7 @@ impl Datasets {
 
     /// Panics unless all else follows from the datasets themselves.
     pub fn assert_sums_and_indexes(&self) {
+        assert!(self.all.values().all(|it| it.unevenness == it.contents.unevenness()));
         let mut afresh = Self::default();
         self.iter().for_each(|(id, dataset)| afresh.insert(id, dataset.clone()));
         assert!((&afresh.uploads, &afresh.fresh, &afresh.names) == (&self.uploads, &self.fresh, &self.names));

@@ -174,7 +174,7 @@ impl Ledger {
         self.keys.remove(&(job.owner.clone(), job.key.clone()));
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
             job.drop_data();
-            self.datasets.remove(DatasetId::Result(id));
+            self.release(DatasetId::Result(id));
             self.add_tombstone(id);
         }
         Outcome::Done
@@ -212,6 +212,7 @@ impl Ledger {
         }
         if let Some(forgotten) = self.tombstones.add_id(id) {
             self.undeleted.remove(&forgotten);
+            self.added.deleted_inputs.remove(&forgotten);
         }
     }
 

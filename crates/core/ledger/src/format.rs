@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use assay_dataflow::JobId;
 use assay_protocol::{AttemptKind, FORMATS, OLDEST_WRITTEN_FORMAT};
+use imbl::OrdSet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
@@ -18,7 +19,7 @@ use crate::{
     Command, Ledger, Outcome,
     dataset::{Contents, Dataset, DatasetId},
     load::Load,
-    room::Footprint,
+    room::{Footprint, HeldForBackup, Placements, Queue},
 };
 
 /// Reads the kind of a logged answer. Formats 2 and 3 had one more, and it counts as the copy that it was.
@@ -65,6 +66,16 @@ pub enum Format {
     V5,
     /// That of release 0.7.0.
     V6,
+}
+
+/// The tables that format 6 added to the ledger. They are empty until it is active.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AddedIn6 {
+    pub placements: Placements,
+    pub held: HeldForBackup,
+    pub queue: Queue,
+    /// The jobs with no result whose kept input has been deleted, for as long as their ids are remembered.
+    pub deleted_inputs: OrdSet<JobId>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
@@ -132,7 +143,7 @@ impl Ledger {
                 3 => self.migrate_to_3(),
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
-                6 => {}
+                6 => self.added.deleted_inputs = self.migrate_deleted_inputs(),
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

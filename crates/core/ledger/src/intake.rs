@@ -17,7 +17,7 @@ use crate::{
     kept_input::distinct_bytes,
     load::Load,
     open_upload::{OpenUpload, Terms, Upload},
-    room::Footprint,
+    room::{Footprint, GRANT_BYTES_MAX},
 };
 
 /// What turns an [`Upload`] into a [`Job`]. The proposer has checked that every part and attachment is saved.
@@ -50,6 +50,11 @@ impl Ledger {
     /// What an open upload has asked of the store.
     pub fn upload_terms(&self, id: JobId) -> Option<&Terms> {
         self.open_upload(id).ok().map(|(_, open)| &open.terms)
+    }
+
+    /// Whether this open upload has been granted the room for `piece`.
+    pub fn is_charged(&self, id: JobId, piece: PieceRef) -> bool {
+        self.open_upload(id).is_ok_and(|(_, open)| open.pieces.contains(&piece))
     }
 
     /// Every open upload.
@@ -107,7 +112,7 @@ impl Ledger {
         let input_bytes = terms.input_bytes.min(self.quota(&upload.owner).bytes.unwrap_or(u64::MAX));
         let includes = self.resolve(&terms.datasets)?;
         let open = OpenUpload { includes, ..OpenUpload::new(upload, Terms { input_bytes, ..terms }) };
-        let grant = self.admit(None, self.demand_so_far(&open, 0))?;
+        let grant = self.admit(&open.upload, self.demand_so_far(&open, 0))?;
         let dataset = Dataset { grant, load, ..Dataset::new(&key.0, Contents::Uploading(open.into())) };
         self.datasets.insert(DatasetId::Input(id), dataset);
         self.keys.insert(key, id);
@@ -128,21 +133,23 @@ impl Ledger {
         {
             self.check_quota(&dataset.owner, bytes)?;
         }
-        let mut open = OpenUpload { has_claim: true, ..open.clone() };
+        let since = dataset.since.filter(|_| self.is_claim_ageing(id));
+        let (dataset, mut open) = (dataset.clone(), OpenUpload { has_claim: true, ..open.clone() });
         open.terms.input_bytes = open.terms.input_bytes.min(terms.input_bytes);
         open.terms.result = terms.result;
-        let grant = self.admit(Some(dataset), self.demand_so_far(&open, dataset.bytes))?;
-        let dataset =
-            Dataset { grant, since: None, contents: Contents::Uploading(open.into()), ..dataset.clone() };
+        let grant = self.admit(&open.upload, self.demand_so_far(&open, dataset.bytes))?;
+        let dataset = Dataset { grant, since, contents: Contents::Uploading(open.into()), ..dataset };
         self.datasets.insert(DatasetId::Input(id), dataset);
         Ok(Outcome::Opened(id))
     }
 
     /// An upload that a restore has opened again may have had a result. That is erased only if its user `is_deleting` it.
     pub(crate) fn abandon(&mut self, id: JobId, is_deleting: bool, changes: &mut Vec<Change>) -> Outcome {
-        let Some(upload) = self.upload(id) else { return Outcome::Stale };
-        self.keys.remove(&(upload.owner.clone(), upload.key.clone()));
-        self.datasets.remove(DatasetId::Input(id));
+        let Some(upload) = self.upload(id).cloned() else { return Outcome::Stale };
+        self.added.queue.leave(&upload);
+        self.keys.remove(&(upload.owner, upload.key));
+        self.take_back_claim(id);
+        self.release(DatasetId::Input(id));
         self.jobs.remove(&id);
         self.running.remove(&id);
         self.keep_only_id(id, is_deleting);
@@ -161,6 +168,11 @@ impl Ledger {
             return Ok(Outcome::Done);
         }
         let (dataset, open) = self.open_upload(id)?;
+        // A part can be listed many times, and each time counts for points.
+        let listed_bytes = submission.parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
+        if self.format() >= 6 && listed_bytes > GRANT_BYTES_MAX {
+            return Err(Refusal::BeyondAnyStore);
+        }
         let included = self.included(&open.includes);
         let included_parts: Vec<_> = included.clone().flat_map(|it| it.parts.iter().copied()).collect();
         let own_parts = without(&submission.parts, &included_parts)
@@ -181,10 +193,11 @@ impl Ledger {
         // Any job's input is kept if it fails for room.
         let keeping = if self.format() >= 5 { Load::of_keeping(&input) } else { Load::default() };
         self.check_load(&dataset.owner, dataset.load, Load::of_job(&job).with(keeping, u64::saturating_add))?;
-        let grant = self.admit(Some(dataset), self.final_demand(open, bytes, &job))?;
+        let (keeps_input, demand) = (open.terms.keeps_input, self.final_demand(open, bytes, &job));
+        let grant = self.admit(&open.upload.clone(), demand)?;
 
         job.dataset = self.same_as(&input);
-        if job.dataset.is_none() && open.terms.keeps_input {
+        if job.dataset.is_none() && keeps_input {
             input.is_kept = true;
             job.dataset = Some(input.name);
         }

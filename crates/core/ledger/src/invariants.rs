@@ -17,6 +17,13 @@ impl Ledger {
         self.assert_jobs_have_their_datasets();
         self.assert_datasets_have_their_jobs();
         self.assert_keys_name_their_jobs();
+        assert!(self.backup.is_some() || self.added.held.is_empty());
+        assert!(
+            self.added
+                .deleted_inputs
+                .iter()
+                .all(|&id| !self.is_unknown(id) && self.closed_input(id).is_none())
+        );
         // The migration to format 4 makes these records afresh.
         if self.format() >= 4 {
             self.assert_ancestors_are_held();

@@ -166,10 +166,11 @@ impl Ledger {
     }
 
     pub(crate) fn drop_kept_input(&mut self, job: JobId) {
-        self.datasets.remove(DatasetId::Input(job));
+        self.release(DatasetId::Input(job));
         if self.is_unknown(job) {
             self.keep_only_id(job, true);
         }
+        self.note_input_deleted(job);
         if self.format() >= 5 && self.job(job).is_none() {
             self.edits.taken_up.remove(&job);
             self.forget_parents(job);

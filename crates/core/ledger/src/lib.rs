@@ -70,7 +70,7 @@ pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, T
 pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
-pub use room::{Room, RoomWait, StoreMeasure, scratch_bytes};
+pub use room::{Room, RoomWait, StoreMeasure, Waiter, scratch_bytes};
 pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
@@ -128,6 +128,10 @@ pub struct Ledger {
     retired: Retired,
     project: Arc<Project>,
     acme: Arc<Acme>,
+
+    /// A [`Snapshot`] has these after all else, and only in format 6.
+    #[serde(skip)]
+    added: format::AddedIn6,
 }
 
 impl Ledger {
@@ -144,7 +148,10 @@ impl Ledger {
             Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
             Command::Open(upload) => self.carry_out(Command::Begin(upload, Terms::default()), changes),
             Command::Begin(upload, terms) => self.open(*upload, terms).unwrap_or_else(Outcome::Refused),
-            Command::Measured(measure) => self.record_measure(measure),
+            Command::Measured(measure) => self.record_measure(measure, None),
+            Command::MeasuredAt(..) if self.format() < 6 => Outcome::Stale,
+            Command::MeasuredAt(measure, site) => self.record_measure(*measure, Some(site)),
+            Command::Wait(waiter) => self.wait(*waiter),
             Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
             Command::Unrunnable(jobs) => {
                 self.settle_room(&jobs, changes);
@@ -327,13 +334,15 @@ impl Ledger {
 
     /// Frees all that a job which has just ended no longer needs.
     fn wind_up(&mut self, id: JobId) {
+        let written = self.written_by(id);
+        let add_points = if self.format() >= 6 { u64::saturating_add } else { u64::wrapping_add };
         let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it has just ended"));
         self.running.remove(&id);
         let has_lacked_room = self.waiting_for_room.remove(&(job.number, id)).is_some();
         let fuel_reports = self.fuel_reports.remove(&id).unwrap_or_default();
         if job.phase == Phase::Finalized {
             let contributions = job.count_points(&fuel_reports);
-            self.members.credit(&job.earnings, &contributions);
+            self.members.credit(&job.earnings, &contributions, add_points);
             job.contributions = Arc::new(Contributions::of(&contributions));
         }
         job.drop_tasks();
@@ -354,6 +363,7 @@ impl Ledger {
             self.datasets.insert(DatasetId::Result(id), result);
         }
         self.job_mut(id).dataset = self.release_input(id, has_failed && has_lacked_room);
+        self.release_rest(id, written);
         if has_failed {
             self.add_tombstone(id);
         }

@@ -349,11 +349,16 @@ impl Members {
         account.suspended_by_operator = false;
     }
 
-    pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>, contributions: &[Contribution]) {
+    pub(crate) fn credit(
+        &mut self,
+        earnings: &OrdMap<AccountId, Earned>,
+        contributions: &[Contribution],
+        add: fn(u64, u64) -> u64,
+    ) {
         let mut accounts = self.accounts.focus_mut();
         for contribution in contributions {
             let account = accounts.index_mut(contribution.account.0 as usize);
-            account.points = account.points.wrapping_add(contribution.points);
+            account.points = add(account.points, contribution.points);
         }
         for (id, earned) in earnings {
             let account = accounts.index_mut(id.0 as usize);

@@ -226,15 +226,21 @@ impl Ledger {
     }
 
     /// The refusal for want of room that this action would get now. Clients that wait ask again and again, and that need not be logged.
-    pub fn check_door(&self, action: &Action) -> Result<(), Refusal> {
-        let may_wait = match action {
-            Action::Begin(..) => true,
-            Action::Submit(submission) => self.open_upload(submission.job).is_ok_and(|(_, it)| !it.has_claim),
-            _ => false,
+    /// Now and then it comes with a command that keeps their place in the queue.
+    pub fn wait_at_door(&self, action: &Action) -> Option<(Refusal, Option<Command>)> {
+        let upload = match action {
+            Action::Begin(upload, _) => upload,
+            Action::Submit(submission) => {
+                &self.open_upload(submission.job).ok().filter(|(_, it)| !it.has_claim)?.1.upload
+            }
+            _ => return None,
         };
-        match may_wait.then(|| self.clone().act(action.clone(), &mut Vec::new())) {
-            Some(Outcome::Refused(taken @ Refusal::RoomTaken { .. })) => Err(taken),
-            _ => Ok(()),
+        let mut trial = self.clone();
+        match trial.act(action.clone(), &mut Vec::new()) {
+            Outcome::Refused(refusal) if refusal.is_for_now() => {
+                Some((refusal, self.due_place(upload, &trial)))
+            }
+            _ => None,
         }
     }
 

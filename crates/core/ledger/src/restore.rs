@@ -4,8 +4,9 @@
 //! input is gone. So notaries store the ledger's [`Finalization`] before they delete the input, and hand it back.
 
 use assay_commitment::Hash;
-use assay_dataflow::JobId;
+use assay_dataflow::{DatasetName, JobId};
 use assay_protocol::{Fate, Finalization, PlanId};
+use imbl::OrdSet;
 
 use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime, dataset::DatasetId};
 
@@ -52,8 +53,30 @@ impl Ledger {
         Outcome::Done
     }
 
+    pub(crate) fn note_input_deleted(&mut self, id: JobId) {
+        if self.format() >= 6 && self.fate(id) == Fate::NoResult {
+            self.added.deleted_inputs.insert(id);
+        }
+    }
+
+    /// Finds the failed jobs whose own datasets were deleted in an earlier format.
+    pub(crate) fn migrate_deleted_inputs(&self) -> OrdSet<JobId> {
+        let is_deleted = |job: &&Job| {
+            self.fate(job.id) == Fate::NoResult
+                && self.deleted_dataset(job) == Some(DatasetName::of(job.id, job.input.hash))
+        };
+        self.jobs().filter(is_deleted).map(|job| job.id).collect()
+    }
+
     /// What has become of the job's result.
     pub fn fate(&self, id: JobId) -> Fate {
+        match self.fate_of_result(id) {
+            Fate::NoResult if self.added.deleted_inputs.contains(&id) => Fate::InputDeleted,
+            fate => fate,
+        }
+    }
+
+    fn fate_of_result(&self, id: JobId) -> Fate {
         let Some(job) = self.job(id) else {
             let is_deleted = self.tombstones.has_id(id) && !self.undeleted.contains(&id);
             return if is_deleted { Fate::Deleted } else { Fate::NoResult };

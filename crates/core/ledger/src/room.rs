@@ -2,6 +2,7 @@
 //!
 //! 1. A grant is made only if it fits the notaries' stores beside all others (`stores`).
 //! 2. An upload gets room for its input and a *claim* for its result, or else it waits or is refused, unacknowledged (`door`).
+//!    Nobody delays the one that has waited longest (`queue`).
 //! 3. A job that outgrows its claim gets more if there is any. It waits only while another job that has all its room runs, and
 //!    nobody is admitted meanwhile. Otherwise the latest job that waits fails, and keeps its input (`claim`).
 //!
@@ -11,21 +12,32 @@
 
 mod claim;
 mod door;
+mod held;
+mod queue;
 mod stores;
 
-use assay_dataflow::{Pipeline, ProofMethod, TaskId};
+use std::collections::BTreeMap;
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
 use assay_protocol::{DISK_BLOCK_BYTES, INLINE_PIECES_MAX, in_whole_blocks};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{claim::Claim, stores::Stores};
+pub(crate) use self::{
+    claim::Claim,
+    held::HeldForBackup,
+    queue::Queue,
+    stores::{Placements, Stores},
+};
 pub use self::{
     claim::RoomWait,
+    queue::Waiter,
     stores::{StoreMeasure, scratch_bytes},
 };
-use crate::Ledger;
+use crate::{Ledger, dataset::DatasetId};
 
 /// No grant is larger. So their sums can wrap only where stores have no limit, and nothing depends on them.
-const GRANT_BYTES_MAX: u64 = 1 << 50;
+pub(crate) const GRANT_BYTES_MAX: u64 = 1 << 50;
 /// The size of a line in a piece table, and of one tally.
 const ENTRY_BYTES: u64 = 40;
 /// What a small object takes besides its bytes, in its pack and in a listing.
@@ -36,11 +48,14 @@ const OBJECT_BYTES: u64 = 256;
 pub(crate) struct Footprint {
     input: u64,
     other: u64,
+    /// The [`unevenness`] of the input. No snapshot has it.
+    #[serde(skip)]
+    pub unevenness: u64,
 }
 
 impl Footprint {
     pub fn new(input: u64, other: u64) -> Self {
-        Self { input: input.min(GRANT_BYTES_MAX), other: other.min(GRANT_BYTES_MAX) }
+        Self { input: input.min(GRANT_BYTES_MAX), other: other.min(GRANT_BYTES_MAX), unevenness: 0 }
     }
 
     /// That of a result of this size.
@@ -49,7 +64,11 @@ impl Footprint {
     }
 
     pub fn with(self, more: Self, combine: fn(u64, u64) -> u64) -> Self {
-        Self { input: combine(self.input, more.input), other: combine(self.other, more.other) }
+        Self {
+            input: combine(self.input, more.input),
+            other: combine(self.other, more.other),
+            unevenness: combine(self.unevenness, more.unevenness),
+        }
     }
 
     fn bytes(self) -> u64 {
@@ -64,7 +83,7 @@ impl Footprint {
 /// How the store's room is used, in bytes of one copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Room {
-    /// Results, kept inputs, and uploads that have been left.
+    /// Results, kept inputs, uploads that have been left, and what a backup keeps from being deleted.
     pub kept_bytes: u64,
     /// The inputs and claims of running jobs and live uploads.
     pub granted_bytes: u64,
@@ -75,14 +94,35 @@ pub struct Room {
 impl Ledger {
     /// What is kept, granted and free.
     pub fn room(&self) -> Room {
-        let total = self.datasets.total().grant;
-        let kept_bytes = self.datasets.lasting().bytes();
+        let lasting_bytes = self.datasets.lasting().bytes();
         Room {
-            kept_bytes,
-            granted_bytes: total.bytes().saturating_sub(kept_bytes),
-            free_bytes: self.stores.capacity().map(|capacity| capacity.spare(total)),
+            kept_bytes: lasting_bytes.saturating_add(self.added.held.total().bytes()),
+            granted_bytes: self.datasets.total().grant.bytes().saturating_sub(lasting_bytes),
+            free_bytes: self.stores.capacity().map(|capacity| self.spare(capacity, self.taken())),
         }
     }
+
+    /// The most that one disk should hold under each id. It is `u64::MAX` for those that are still being written.
+    pub fn grants(&self) -> BTreeMap<JobId, u64> {
+        let mut grants = BTreeMap::from_iter(self.added.held.bytes_by_job());
+        for (DatasetId::Input(job) | DatasetId::Result(job), dataset) in self.datasets.iter() {
+            let bytes = grants.entry(job).or_default();
+            *bytes =
+                bytes.saturating_add(if dataset.is_lasting() { dataset.grant.bytes() } else { u64::MAX });
+        }
+        grants
+    }
+
+    /// All the room that cannot be granted now.
+    fn taken(&self) -> Footprint {
+        self.datasets.total().grant.with(self.added.held.total(), u64::saturating_add)
+    }
+}
+
+/// The sum of the squares of these parts' sizes in blocks. The variance of what hashing puts on one disk is in proportion to it.
+pub(crate) fn unevenness<'a>(parts: impl IntoIterator<Item = &'a PieceRef>, so_far: u64) -> u64 {
+    let squares = parts.into_iter().map(|part| (part.bytes / DISK_BLOCK_BYTES).saturating_pow(2));
+    squares.fold(so_far, u64::saturating_add).min(GRANT_BYTES_MAX)
 }
 
 /// The most room that a job's stored outputs take, if they are of this size.

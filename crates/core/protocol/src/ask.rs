@@ -100,6 +100,19 @@ pub enum Ask {
     Incarnation,
     /// Notaries only, to every coordinator: this other notary does not answer. Has it lately said the same of the one that asks?
     Misses(NodeId),
+    /// Notaries only, from format 6: as [`Measured`](Self::Measured), for a store on disks.
+    MeasuredAt {
+        /// What its own files take, and what it could still write.
+        disk_bytes: u64,
+        /// How many copies the store makes.
+        copies: Copies,
+        /// One of the notaries that it has written off, if there are any.
+        written_off: Option<NodeId>,
+        /// The first notary of its site.
+        site: NodeId,
+    },
+    /// Notaries only, from format 6: the most that a disk should hold of each job. Read linearizably.
+    Grants,
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
@@ -198,6 +211,8 @@ pub enum Reply {
         /// False also if the other has not told this coordinator.
         is_mutual: bool,
     },
+    /// The bytes of every job that has any room.
+    Grants(Vec<(JobId, u64)>),
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.
@@ -226,6 +241,8 @@ pub enum Fate {
     Deleted,
     /// The ledger knows of no result: the job is unknown, still being uploaded, expired as an upload, or failed.
     NoResult,
+    /// From format 6: the job failed, and the input that it kept has been deleted.
+    InputDeleted,
 }
 
 /// Whether a coordinator shares the others' ledger.

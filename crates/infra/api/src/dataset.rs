@@ -85,7 +85,7 @@ pub struct Room {
 pub enum RoomWait {
     /// Other jobs to end.
     OtherJobs,
-    /// The operator, since a disk was lost or filled after the job was acknowledged.
+    /// The operator, since a disk was lost, drained or filled after the job was acknowledged, or a backup is open.
     Operator,
 }
 
@@ -98,8 +98,9 @@ impl RoomWait {
                  ended. If there is none then, it fails, and its input is kept as a dataset."
             }
             Self::Operator => {
-                "The job waits for room in the store, since a notary's disk was lost or is full of other files. It will not fail. Ask \
-                 the operator, or delete results or datasets. If you cancel it, its input is kept as a dataset."
+                "The job waits for room in the store, since a notary's disk was lost, is being drained or is full of other files, or an open \
+                 backup keeps what was deleted. It will not fail. Ask the operator, or delete results or datasets. If you cancel it, its \
+                 input is kept as a dataset."
             }
         }
     }

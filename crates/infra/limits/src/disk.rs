@@ -111,10 +111,11 @@ impl DiskReserve {
         device(self).is_some_and(|own| Some(own) == device(other))
     }
 
-    /// What could be written if the disk were empty. It is `u64::MAX` if that is not known.
-    pub fn usable_bytes(&self) -> u64 {
-        let size = self.0.as_ref().and_then(|disk| fs4::total_space(&disk.dir).ok());
-        size.map_or(u64::MAX, |size| size.saturating_sub(reserve_bytes(size)))
+    /// What could be written if the disk were empty. It is `u64::MAX` for the default.
+    pub fn usable_bytes(&self) -> io::Result<u64> {
+        let Some(disk) = &self.0 else { return Ok(u64::MAX) };
+        let size = fs4::total_space(&disk.dir)?;
+        Ok(size.saturating_sub(reserve_bytes(size)))
     }
 }
 
@@ -143,6 +144,11 @@ fn reserve_bytes(disk_bytes: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_cannot_be_measured_is_not_endless() {
+        assert!(DiskReserve::of(Path::new("/no/such/disk")).usable_bytes().is_err());
+    }
 
     #[test]
     fn writes_that_are_under_way_cannot_be_promised_the_same_room() {

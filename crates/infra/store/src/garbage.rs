@@ -150,9 +150,7 @@ impl Store {
             return Ok(());
         }
         let mut input = parts.clone();
-        if self.volume.has_other_kept_input(job, needed, &parts).await?
-            && ledger.fate(job).await? != Fate::Deleted
-        {
+        if self.must_spare_other_input(job, needed, &parts, ledger).await? {
             let names = self.volume.names(job, Kind::Input).await?;
             input.extend(names.into_iter().map(|name| Kind::Input.key(job, name.hash)));
         }

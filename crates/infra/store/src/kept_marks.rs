@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
+use assay_protocol::Fate;
 use object_store::{ObjectStoreExt, path::Path};
 
-use crate::{Error, Key, Needed, volume::Volume};
+use crate::{Error, Key, LedgerQueries, Needed, Store, volume::Volume};
 
 const FOLDER: &str = "kept";
 
@@ -27,20 +28,30 @@ impl Volume {
         }
         Ok(())
     }
+}
 
-    /// Whether another ledger has kept an input of a job for which this one has only `needed`, with these `parts`.
-    pub async fn has_other_kept_input(
+impl Store {
+    /// Whether another ledger may keep an input of a job for which this one has only `needed`, with these `parts`.
+    pub(crate) async fn must_spare_other_input(
         &self,
         job: JobId,
         needed: Needed,
         parts: &BTreeSet<Key>,
+        ledger: &dyn LedgerQueries,
     ) -> Result<bool, Error> {
-        let marks = self.kept_marks(job).await?;
-        Ok(match needed {
-            // One is that of the dataset which has just been deleted.
-            Needed::Nothing => marks.len() > 1,
-            _ => marks.iter().any(|mark| *mark != path(job, parts)),
-        })
+        let mut others = self.volume.kept_marks(job).await?;
+        if needed != Needed::Nothing {
+            others.remove(&path(job, parts));
+        }
+        if others.is_empty() {
+            return Ok(false);
+        }
+        let is_one_deleted = match ledger.fate(job).await? {
+            Fate::Deleted => return Ok(false),
+            // Earlier formats say the same of a dataset that was deleted as of one that they never had.
+            fate => needed == Needed::Nothing && (fate == Fate::InputDeleted || self.format() < 6),
+        };
+        Ok(others.len() > usize::from(is_one_deleted))
     }
 }
 

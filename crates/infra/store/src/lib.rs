@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod accounting;
 mod arriving;
 mod backup_needs;
 mod body;

@@ -261,7 +261,7 @@ fn refused(refusal: Refusal) -> Problem {
         SubmitterFull { .. } | GridFull { .. } | ApplicantsAccount(_) => Cause::Conflict.because(refusal),
         UnknownDataset(_) => Cause::NotFound.because(refusal),
         NoRoom { .. } | DatasetInUse(_) | DatasetIncluded(_) => Cause::Conflict.because(refusal),
-        RoomTaken { .. } => Cause::Full.because(refusal),
+        _ if refusal.is_for_now() => Cause::Full.because(refusal),
         NotPermitted => Cause::Forbidden.because(refusal),
         TokenRevoked => Cause::Unauthorized.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),

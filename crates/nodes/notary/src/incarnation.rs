@@ -14,6 +14,9 @@ impl Config {
     /// Begins the name of each folder in which `assay restore` keeps what it has replaced.
     pub const BEFORE_RESTORE: &str = "before-restore.";
 
+    /// The folder into which `assay restore` unpacks, on each disk.
+    pub const RESTORE_DRAFT: &str = "restoring";
+
     /// Checks that the folder which has been unpacked in `dir` is one for these settings.
     pub fn accept_restored(&self, dir: &Path) -> anyhow::Result<()> {
         match std::fs::read(dir.join("store").join(stamp::FILE_NAME)) {

@@ -87,6 +87,10 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Op
     for parent in [config.dir.clone(), config.dir.join(Config::INCOMING)] {
         fs::remove_dir_all(parent.join(DONE)).ok();
     }
+    // We hold the folder's lock, so a draft is that of a restore which was interrupted.
+    for parent in ["", "store", Config::INCOMING] {
+        fs::remove_dir_all(config.dir.join(parent).join(Config::RESTORE_DRAFT)).ok();
+    }
     // A notary whose disk is full must still start.
     if let Err(error) = note_moves(config) {
         tracing::warn!(%error, "cannot note in the store how often it has moved");

@@ -39,6 +39,7 @@ mod tables;
 mod tallies;
 mod tally_groups;
 mod tally_keys;
+mod ungranted;
 
 pub use config::{Config, TallySecret};
 pub use node::{NotaryNode, lock};

@@ -197,7 +197,7 @@ async fn start_runner(notary: &Notary, role: &Arc<NotaryRole>, config: &Config) 
         // A notary has the last word on any task, so it must be able to finish the heaviest.
         kernels_bytes_min: assay_dataflow::Budget::MAX.memory_bytes,
         task_time: None,
-        disk_bytes: notary.disk.usable_bytes(),
+        disk_bytes: notary.disk.usable_bytes()?,
         buffer_bytes: u64::from(cores) * worker.buffer_bytes,
         ..worker
     };

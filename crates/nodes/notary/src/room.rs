@@ -1,9 +1,10 @@
 //! A notary's part in granting room: it says how large its disk is, and asks before it stores anything that has no grant yet.
 
 use std::{
+    collections::BTreeMap,
     io::ErrorKind,
     path::{Path, PathBuf},
-    sync::atomic::Ordering::Relaxed,
+    sync::{Mutex, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -11,6 +12,7 @@ use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
 use assay_protocol::{Ask, Assignment, DISK_BLOCK_BYTES, Denial, Reply};
+use assay_store::Withdrawal;
 use rand::seq::IteratorRandom;
 use tokio::{
     task::spawn_blocking,
@@ -19,15 +21,17 @@ use tokio::{
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
-    Config,
     error::Error,
     jobs::{CLIENT_WAIT_MAX, OpenUpload, coordinator_timeout, unexpected_reply},
     notary::Notary,
+    ungranted::Excesses,
 };
 
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A large store is measured less often: that takes at most one part in this many of the time.
 const MEASURING_ONE_IN: u32 = 200;
+/// The folders beside the store whose files give way to it.
+const YIELDING_FOLDERS: [&str; 4] = ["spool", "scratch", "shelf", "imports"];
 
 impl Notary {
     /// Has the ledger grant the room for a piece of an upload. It must not be stored unless this succeeds.
@@ -55,63 +59,104 @@ impl Notary {
 
     /// Keeps the ledger told of the size of the disk under `dir`, this notary's folder. It never returns.
     pub async fn keep_measuring(&self, dir: PathBuf) {
-        let mut disk_bytes = None;
+        let (mut disk_bytes, mut excesses) = (None, Excesses::default());
         let mut took_before = Duration::ZERO;
+        // The round of garbage collection from which to try again, until every stored part has been charged.
+        let mut charge_from = Some(0);
         loop {
             let began = Instant::now();
-            let disk = self.store.disk_reserve();
+            let (disk, folders) = (self.store.disk_reserve(), Mutex::default());
             if let Some(disk) = &disk {
-                disk_bytes = revised(disk_bytes, || self.measure(disk, &dir)).await;
+                disk_bytes = revised(disk_bytes, || self.measure(disk, &dir, &excesses, &folders)).await;
             }
             // One slow walk may be a stall of the machine, which says nothing of the store's size.
             let took = began.elapsed().min(std::mem::replace(&mut took_before, began.elapsed()));
-            if disk_bytes.is_some() || disk.is_none() {
-                let written_off = self.store.written_off().choose(&mut rand::rng());
-                let ask = Ask::Measured { disk_bytes, copies: self.store.all_copies(), written_off };
-                if self.asker.ask(&ask).await.is_ok() {
-                    self.is_measured.store(true, Relaxed);
+            if (disk_bytes.is_some() || disk.is_none()) && self.report_measure(disk_bytes).await {
+                self.is_measured.store(true, Relaxed);
+            }
+            if disk.is_some() && self.is_measured.load(Relaxed) {
+                let round = self.store.collections();
+                if charge_from.is_some_and(|from| round >= from) {
+                    charge_from = (!self.charge_stored_parts().await).then_some(round + 1);
                 }
+                self.find_excesses(&mut excesses, &folders.into_inner().unwrap()).await;
             }
             sleep(MEASURE_EVERY.max(took.saturating_sub(MEASURE_EVERY / 10) * MEASURING_ONE_IN)).await;
         }
     }
 
-    /// What this notary's files take, and what it could still write. Its own writes leave that sum as it is.
-    async fn measure(&self, disk: &DiskReserve, dir: &Path) -> Option<Measure> {
-        let store = dir.join("store");
-        let dir = if disk.is_on_same_disk(&self.disk) { dir.into() } else { store.clone() };
-        let (forgotten, volume) = (self.forgotten.jobs(), self.store.clone());
-        let measure = move || {
-            let unclaimed = DiskReserve::of(&dir);
+    /// Returns whether the ledger knows what it should. A store that the grid has left says nothing of the present one.
+    async fn report_measure(&self, disk_bytes: Option<u64>) -> bool {
+        let (copies, written_off) =
+            (self.store.all_copies(), self.store.written_off().choose(&mut rand::rng()));
+        let ask = match disk_bytes {
+            Some(disk_bytes) if self.store.format() >= 6 => {
+                Ask::MeasuredAt { disk_bytes, copies, written_off, site: self.store.first_of_site() }
+            }
+            _ => Ask::Measured { disk_bytes, copies, written_off },
+        };
+        self.store.withdrawal() == Some(Withdrawal::StoreLeft) || self.asker.ask(&ask).await.is_ok()
+    }
+
+    /// What this notary could still write, and what its files take that are granted or give way. Its own writes leave that sum as it is.
+    /// The size of each job's folder is left in `folders`.
+    async fn measure(
+        &self,
+        disk: &DiskReserve,
+        dir: &Path,
+        excesses: &Excesses,
+        folders: &Mutex<BTreeMap<JobId, u64>>,
+    ) -> Option<Measure> {
+        let (store, volume) = (dir.join("store"), self.store.clone());
+        let beside =
+            YIELDING_FOLDERS.iter().filter(|_| disk.is_on_same_disk(&self.disk)).map(|name| dir.join(name));
+        let yielding = Vec::from_iter(beside);
+        let walk = move || {
+            let (unclaimed, mut is_whole) = (DiskReserve::of(&store), true);
             let free_before = unclaimed.room_bytes()?;
-            let walk = WalkDir::new(&dir).follow_links(true).same_file_system(true);
-            let mut known = 0;
-            let known_bytes = |entry: &DirEntry| {
-                let job = entry.path().parent().filter(|&parent| parent == store);
-                let job = job.and_then(|_| JobId::parse_whole(entry.file_name().to_str()?));
-                job.and_then(|job| volume.known_disk_bytes(job))
-            };
-            let is_to_walk = |entry: &DirEntry| {
-                is_own(entry, &store, &forgotten)
-                    && known_bytes(entry).inspect(|bytes| known += bytes).is_none()
-            };
-            let (mut own, mut is_whole) = (0, true);
-            for entry in walk.into_iter().filter_entry(is_to_walk) {
-                match entry.and_then(|entry| entry.metadata()) {
-                    Ok(file) if file.is_file() => own += file.len().next_multiple_of(DISK_BLOCK_BYTES),
-                    Ok(_) => {}
-                    Err(error) => is_whole &= !may_hide_own_files(&error),
+            let mut jobs = BTreeMap::new();
+            for entry in
+                entries(WalkDir::new(&store).min_depth(1).max_depth(1), &mut is_whole).collect::<Vec<_>>()
+            {
+                if let Some(job) = entry.file_name().to_str().and_then(JobId::parse_whole) {
+                    let known = volume.known_disk_bytes(job);
+                    jobs.insert(job, known.unwrap_or_else(|| bytes_under(entry.path(), &mut is_whole)));
                 }
             }
-            let free_after = unclaimed.room_bytes()?;
-            Some(Measure {
-                least_bytes: (own + known).saturating_add(free_before.min(free_after)),
-                most_bytes: (own + known).saturating_add(free_before.max(free_after)),
-                is_whole,
-            })
+            let yielding = yielding.iter().filter(|dir| DiskReserve::of(dir).is_on_same_disk(&unclaimed));
+            let yielding_bytes: u64 = yielding.map(|dir| bytes_under(dir, &mut is_whole)).sum();
+            Some(([free_before, unclaimed.room_bytes()?], jobs, yielding_bytes, is_whole))
         };
-        spawn_blocking(measure).await.ok()?
+        let ([free_before, free_after], jobs, yielding_bytes, is_whole) =
+            spawn_blocking(walk).await.ok()??;
+        let forgotten = self.forgotten.jobs();
+        let known = jobs.iter().filter(|(job, _)| !forgotten.contains(job));
+        let own = yielding_bytes
+            + known.map(|(&job, &bytes)| bytes - excesses.lasting_bytes(job, bytes)).sum::<u64>();
+        *folders.lock().unwrap() = jobs;
+        Some(Measure {
+            least_bytes: own.saturating_add(free_before.min(free_after)),
+            most_bytes: own.saturating_add(free_before.max(free_after)),
+            is_whole,
+        })
     }
+}
+
+fn entries(walk: WalkDir, is_whole: &mut bool) -> impl Iterator<Item = DirEntry> {
+    let walk = walk.follow_links(true).same_file_system(true).into_iter();
+    walk.filter_map(|entry| entry.inspect_err(|error| *is_whole &= !may_hide_own_files(error)).ok())
+}
+
+fn bytes_under(dir: &Path, is_whole: &mut bool) -> u64 {
+    let (mut bytes, mut are_sizes_known) = (0, true);
+    for entry in entries(WalkDir::new(dir), is_whole).filter(|entry| entry.file_type().is_file()) {
+        match entry.metadata() {
+            Ok(file) => bytes += file.len().next_multiple_of(DISK_BLOCK_BYTES),
+            Err(error) => are_sizes_known &= !may_hide_own_files(&error),
+        }
+    }
+    *is_whole &= are_sizes_known;
+    bytes
 }
 
 /// What one walk shows of a disk's size. A file that is written or deleted meanwhile may be counted twice, or not at all.
@@ -150,16 +195,6 @@ fn may_hide_own_files(error: &walkdir::Error) -> bool {
     error
         .io_error()
         .is_some_and(|error| !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied))
-}
-
-/// The ledger has no grant for forgotten jobs, for what a restore has replaced, or for strangers on the store's disk. None of those
-/// gives way, so they count as another program's files.
-fn is_own(entry: &DirEntry, store: &Path, forgotten: &[JobId]) -> bool {
-    let name = entry.file_name().to_string_lossy();
-    if entry.path().parent() == Some(store) {
-        return JobId::parse_whole(&name).is_some_and(|job| !forgotten.contains(&job));
-    }
-    !name.starts_with(Config::BEFORE_RESTORE)
 }
 
 #[cfg(test)]

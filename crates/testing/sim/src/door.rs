@@ -64,7 +64,7 @@ impl Sim {
 
     fn ask_for_room(&mut self, command: Command) -> Result<(), Denial> {
         match self.leader.append(command) {
-            Outcome::Refused(Refusal::RoomTaken { .. }) => Err(Denial::ForNow),
+            Outcome::Refused(refusal) if refusal.is_for_now() => Err(Denial::ForNow),
             Outcome::Refused(Refusal::NoRoom { .. }) => Err(Denial::Final),
             Outcome::Refused(other) => panic!("an upload was refused: {other}"),
             _ => Ok(()),

@@ -82,7 +82,11 @@ fn a_job_waits_for_anothers_room_only_while_some_worker_can_run_that() {
 /// A liar's reducer must be run by the notary, and does not fit beside what a job that waits for room has stored.
 #[test]
 fn no_job_waits_for_one_whose_task_has_outgrown_the_notaries_scratch() {
-    assert_eq!(Trial::of_seed(2690).run().failed, 1);
+    let mut trial = Trial::of_seed(2690);
+    trial.run();
+    // The door's queue keeps the two jobs apart, unless this one is left out.
+    trial.events.remove(2);
+    assert_eq!(trial.run().failed, 1);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use assay_protocol::Project;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::{ActiveFormat, Format};
+use super::{ActiveFormat, AddedIn6, Format};
 use crate::{
     AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending,
     Handover, Job, JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired,
@@ -39,7 +39,7 @@ enum Versioned {
     V3(Box<Tables>, Box<EarlierLedger>),
     V4(Box<Ledger>),
     V5(Box<Ledger>),
-    V6(Box<Ledger>),
+    V6(Box<(Ledger, AddedIn6)>),
 }
 
 impl Serialize for Snapshot {
@@ -47,7 +47,7 @@ impl Serialize for Snapshot {
         match self.0.format() {
             ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
             5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
-            6.. => to.serialize_newtype_variant("Versioned", 4, "V6", &self.0),
+            6.. => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
         }
     }
 }
@@ -57,7 +57,8 @@ impl From<Versioned> for Snapshot {
         Self(match snapshot {
             Versioned::V2(ledger) => ledger.with(Tables::default(), 2),
             Versioned::V3(tables, ledger) => ledger.with(*tables, 3),
-            Versioned::V4(ledger) | Versioned::V5(ledger) | Versioned::V6(ledger) => *ledger,
+            Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
+            Versioned::V6(both) => Ledger { added: both.1, ..both.0 },
         })
     }
 }

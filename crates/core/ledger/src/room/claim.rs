@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Footprint, stores::Capacity, working_bytes};
+use super::{Footprint, GRANT_BYTES_MAX, stores::Capacity, working_bytes};
 use crate::{
     Change, Job, Ledger, Outcome, Refusal, UnixTime,
     dataset::{Contents, Dataset, DatasetId},
@@ -33,6 +33,12 @@ pub(crate) struct Claim {
     wanted: Option<Want>,
 }
 
+impl Claim {
+    pub fn used_bytes(&self) -> u64 {
+        self.used
+    }
+}
+
 /// A proven output that has no room yet.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Want {
@@ -46,8 +52,10 @@ struct Want {
 pub enum RoomWait {
     /// Other jobs, which have all their room, to end.
     OtherJobs,
-    /// The operator: a disk was lost or filled after the job was acknowledged.
+    /// The operator: a disk was lost, drained or filled after the job was acknowledged.
     ShrunkenStores,
+    /// The end of the backup that keeps what has been deleted.
+    Backup,
 }
 
 /// The claim that holds outputs of this size however they are spread over the tasks, whose unused shares stay theirs.
@@ -109,15 +117,32 @@ impl Ledger {
     /// Why the job waits for room, if it does.
     pub fn room_wait(&self, job: &Job) -> Option<RoomWait> {
         let want = job.claim.wanted?;
-        let would_have_fitted =
-            job.claim.promised_on.is_some_and(|then| self.spare_after(then, job, want) >= 0);
-        Some(if would_have_fitted { RoomWait::ShrunkenStores } else { RoomWait::OtherJobs })
+        let fits = |capacity| self.spare_beside(self.datasets.total().grant, capacity, job, want) >= 0;
+        Some(if !self.added.held.is_empty() && self.stores.capacity().is_some_and(fits) {
+            RoomWait::Backup
+        } else if job.claim.promised_on.map_or(self.format() >= 6, fits) {
+            // Without a measure from back then, nothing shows that the stores have not shrunk.
+            RoomWait::ShrunkenStores
+        } else {
+            RoomWait::OtherJobs
+        })
+    }
+
+    /// Formats 4 and 5 fail a job from before the first measure as soon as it lacks room. So there, such a refusal must not be logged.
+    pub fn check_growth(&self, id: JobId, task: TaskId, bytes: u64) -> Result<(), Refusal> {
+        let is_exposed =
+            self.format() < 6 && self.running_job(id).is_some_and(|job| job.claim.promised_on.is_none());
+        match is_exposed.then(|| self.clone().grow(id, (task, bytes), 0, &mut Vec::new())) {
+            Some(Outcome::Refused(refusal)) => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     /// Whether a disk was lost or filled after the job was acknowledged.
     pub fn have_stores_shrunk(&self, job: &Job) -> bool {
         let room = |capacity: Option<Capacity>| capacity.map(|it| it.spare(Footprint::default()));
-        room(self.stores.capacity()) < room(job.claim.promised_on)
+        let (now, then) = (room(self.stores.capacity()), room(job.claim.promised_on));
+        if self.format() >= 6 { now.unwrap_or(i64::MAX) < then.unwrap_or(i64::MAX) } else { now < then }
     }
 
     /// Lets a notary store this much of a task's output, or has the job wait.
@@ -133,7 +158,8 @@ impl Ledger {
             return Outcome::Stale;
         };
         let want = Want { task, bytes, at };
-        if bytes <= job.granted_bytes(task) || self.try_to_grant(id, want) {
+        let overflows = self.format() >= 6 && job.claim.used.saturating_add(bytes) > GRANT_BYTES_MAX;
+        if bytes <= job.granted_bytes(task) || !overflows && self.try_to_grant(id, want) {
             return Outcome::Done;
         }
         let job = self.job_mut(id);
@@ -143,7 +169,11 @@ impl Ledger {
             self.waiting_for_room.insert(place);
             changes.push(Change::Job(id));
         }
-        Outcome::Refused(Refusal::RoomTaken { wanted: bytes })
+        if overflows {
+            self.fail_for_room(id, changes);
+            return Outcome::Refused(Refusal::BeyondAnyStore);
+        }
+        Outcome::Refused(self.room_taken(bytes))
     }
 
     /// How much the job's grant must grow for `want`. An output lies in a notary's scratch while it is saved, so one that is larger
@@ -156,8 +186,12 @@ impl Ledger {
     }
 
     fn spare_after(&self, capacity: Capacity, job: &Job, want: Want) -> i64 {
+        self.spare_beside(self.taken(), capacity, job, want)
+    }
+
+    fn spare_beside(&self, taken: Footprint, capacity: Capacity, job: &Job, want: Want) -> i64 {
         let more = Footprint::new(0, self.shortfall(Some(capacity), job, want));
-        capacity.spare(self.datasets.total().grant.with(more, u64::saturating_add))
+        self.spare(capacity, taken.with(more, u64::saturating_add))
     }
 
     fn try_to_grant(&mut self, id: JobId, want: Want) -> bool {
@@ -165,7 +199,7 @@ impl Ledger {
         let mut more = self.shortfall(capacity, &self.jobs[&id], want);
         if let Some(capacity) = capacity.filter(|_| more > 0) {
             if self.spare_after(capacity, &self.jobs[&id], want) < 0 {
-                self.datasets.uploads().clone().into_iter().for_each(|upload| self.take_back_claim(upload));
+                self.take_back_all_claims();
             }
             let spare = self.spare_after(capacity, &self.jobs[&id], want);
             if spare < 0 {

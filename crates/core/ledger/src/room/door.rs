@@ -3,12 +3,8 @@
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, PARTS_MAX, Pipeline, ResultSize};
 
-use super::{Footprint, claim, outputs_in_whole_blocks, working_bytes};
-use crate::{
-    Job, Ledger, Outcome, Refusal,
-    dataset::{Dataset, DatasetId},
-    open_upload::OpenUpload,
-};
+use super::{Footprint, GRANT_BYTES_MAX, claim, outputs_in_whole_blocks, unevenness, working_bytes};
+use crate::{Job, Ledger, Outcome, Refusal, Upload, dataset::DatasetId, open_upload::OpenUpload};
 
 /// The most parts and attachments that one upload may store. It leaves room for all that a job may have.
 const PIECES_MAX: usize = 2 * PARTS_MAX as usize;
@@ -64,33 +60,63 @@ impl Ledger {
         Demand { least: Footprint::new(own_bytes, working.saturating_add(least)), more }
     }
 
-    /// The grant for an upload, in place of what it `holds`. An upload that has its claim keeps it, unless its input has outgrown
-    /// what that was for.
-    pub(crate) fn admit(&self, holds: Option<&Dataset>, demand: Demand) -> Result<Footprint, Refusal> {
-        let Demand { least, more } = demand;
-        let and = |more: u64| Footprint::new(least.input, least.other.saturating_add(more));
-        let held = holds.map_or(Footprint::default(), |dataset| dataset.grant);
-        let has_claim = holds.is_some_and(|dataset| !dataset.is_lasting());
-        if has_claim && held.covers(least) {
-            return Ok(and(more.min(held.other - least.other)));
+    /// The grant for an upload, in place of any that it holds. An upload that has its claim keeps it, unless its input has outgrown
+    /// what that was for. One that must wait gets a place in the queue.
+    pub(crate) fn admit(&mut self, upload: &Upload, demand: Demand) -> Result<Footprint, Refusal> {
+        let Demand { mut least, more } = demand;
+        if self.format() >= 6 && least.input.max(least.other) == GRANT_BYTES_MAX {
+            return Err(Refusal::BeyondAnyStore);
         }
-        let Some(capacity) = self.stores.capacity() else { return Ok(and(more)) };
-        let beside = |all: Footprint, own: Footprint, wanted: Footprint| {
-            capacity.spare(all.with(own, u64::wrapping_sub).with(wanted, u64::saturating_add))
+        let id = DatasetId::Input(upload.job);
+        let held = self.grant_of(id);
+        least.unevenness = least.unevenness.max(held.unevenness);
+        let and =
+            |more: u64| Footprint { other: least.other.saturating_add(more).min(GRANT_BYTES_MAX), ..least };
+        let has_claim = self.datasets.get(id).is_some_and(|dataset| !dataset.is_lasting());
+        let within_claim = (has_claim && held.covers(least)).then(|| and(more.min(held.other - least.other)));
+        let Some(capacity) = self.stores.capacity() else { return Ok(within_claim.unwrap_or(and(more))) };
+        let spare = |parts: &[Footprint]| {
+            self.spare(
+                capacity,
+                parts.iter().fold(Footprint::default(), |sum, &it| sum.with(it, u64::saturating_add)),
+            )
         };
 
+        // Large parts take more room than their bytes, which is known only as they come.
+        let others = self.taken().with(held, u64::wrapping_sub);
+        if let Some(grant) = within_claim.filter(|&it| spare(&[others, it]) >= spare(&[others, held]).min(0))
+        {
+            return Ok(grant);
+        }
+
         let own_lasting = if has_claim { Footprint::default() } else { held };
-        let in_the_end = beside(self.datasets.lasting(), own_lasting, least);
+        let lasting = self.datasets.lasting().with(own_lasting, u64::wrapping_sub);
+        let in_the_end = spare(&[lasting, least]);
         if in_the_end < 0 {
+            self.added.queue.leave(upload);
             let is_expiry_paused = self.awaits_confirmation();
             return Err(Refusal::NoRoom { lacking: in_the_end.unsigned_abs(), is_expiry_paused });
         }
-        let grant = and(more.min(claim::most_on_a_guess(in_the_end)));
-        let now = beside(self.datasets.total().grant, held, grant);
-        if now < 0 || !self.waiting_for_room.is_empty() {
-            return Err(Refusal::RoomTaken { wanted: grant.bytes() });
-        }
-        Ok(grant)
+        let grant = and(more.min(claim::most_on_a_guess(spare(&[lasting, self.added.held.total(), least]))));
+        let reserved = self.reserved_against(upload, has_claim);
+        let refusal = if spare(&[others, grant]) < 0 || !self.waiting_for_room.is_empty() {
+            self.room_taken(grant.bytes())
+        } else if reserved.is_some_and(|reserved| spare(&[lasting, reserved, grant]) < 0) {
+            Refusal::RoomReserved { wanted: grant.bytes() }
+        } else {
+            if reserved.is_some() && !has_claim {
+                self.note_passed(upload.job);
+            }
+            self.added.queue.leave(upload);
+            return Ok(grant);
+        };
+        self.queue_up(upload, grant.with(own_lasting, u64::saturating_sub));
+        Err(refusal)
+    }
+
+    /// Why this many bytes cannot be granted yet.
+    pub(super) fn room_taken(&self, wanted: u64) -> Refusal {
+        if self.added.held.is_empty() { Refusal::RoomTaken { wanted } } else { Refusal::RoomHeld { wanted } }
     }
 
     /// Grants the room for one more piece of an upload, and counts it against its owner's quota. A client is not believed about
@@ -105,16 +131,23 @@ impl Ledger {
         }
         self.check_quota(&dataset.owner, piece.bytes)?;
         let bytes = dataset.bytes.saturating_add(piece.bytes);
-        let grant = self.admit(Some(dataset), self.demand_so_far(open, bytes))?;
+        let mut demand = self.demand_so_far(open, bytes);
+        demand.least.unevenness = unevenness([&piece], dataset.unevenness);
+        let grant = self.admit(&open.upload.clone(), demand)?;
         let is_a_use = self.format() >= 4;
         self.datasets.update(DatasetId::Input(id), |dataset| {
             dataset.bytes = bytes;
+            dataset.unevenness = grant.unevenness;
             dataset.grant = grant;
             dataset.since.take_if(|_| is_a_use);
             dataset.upload_mut().has_claim = true;
             dataset.upload_mut().pieces.insert(piece);
         });
         Ok(Outcome::Done)
+    }
+
+    pub(super) fn take_back_all_claims(&mut self) {
+        self.datasets.uploads().clone().into_iter().for_each(|upload| self.take_back_claim(upload));
     }
 
     /// Takes back the room that an upload has not used. Nothing was promised to it, and it asks again with its next piece.

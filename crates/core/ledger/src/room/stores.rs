@@ -3,13 +3,15 @@
 //! Each notary measures its disk, and the ledger keeps the figure until it is well out of date. So a fall in the ledger means that a
 //! disk was lost, or that another program has filled it.
 
+use std::collections::BTreeMap;
+
 use assay_commitment::NodeId;
-use assay_protocol::Copies;
+use assay_protocol::{Copies, DISK_BLOCK_BYTES};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::Footprint;
-use crate::{Ledger, Outcome};
+use crate::{Command, Ledger, Outcome};
 
 /// One part in this many of a notary's disk is never granted, within [`SCRATCH_BYTES_MAX`].
 const SCRATCH_ONE_IN: u64 = 16;
@@ -36,15 +38,32 @@ pub(crate) struct Stores {
     capacity: Option<Capacity>,
 }
 
+/// What each measured notary's settings say about copies.
+pub(crate) type Placements = OrdMap<NodeId, Placement>;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    copies: Copies,
+    /// The first notary of its site.
+    site: NodeId,
+}
+
+/// A disk, and how many share its site's part of the copies.
+#[derive(Clone, Copy)]
+struct Disk {
+    bytes: u64,
+    site_size: u64,
+}
+
 /// What decides whether some bytes fit.
 ///
-/// Objects are spread evenly, and others stand in for a notary that is full. So the stores fill up together, the smallest first,
-/// and a save fails once fewer than a quorum have room.
+/// Others stand in for a notary that is full, and a save fails once fewer than a quorum have room. So all but the last few stores
+/// count in full, and those count for what they hold by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Capacity {
     /// The size of the smallest store among the largest quorum.
     level: u64,
-    /// What all stores hold when they are filled to that level.
+    /// What all stores hold when a save first fails.
     all: u64,
     /// The scratch beside that store.
     pub scratch_bytes: u64,
@@ -57,34 +76,64 @@ pub fn scratch_bytes(disk_bytes: u64) -> u64 {
 }
 
 impl Capacity {
-    fn of(mut disks: Vec<u64>, copies: Copies) -> Option<Self> {
-        disks.sort_by(|one, other| other.cmp(one));
+    fn of(mut disks: Vec<Disk>, copies: Copies) -> Option<Self> {
+        disks.sort_by_key(|disk| std::cmp::Reverse(disk.bytes));
         let within = |count: u8| usize::from(count).min(disks.len()).max(1) as u8;
         let copies = Copies {
             quorum: within(copies.quorum),
             input: within(copies.input),
             other: within(copies.other),
         };
-        let disk = *disks.get(usize::from(copies.quorum) - 1)?;
+        let disk = disks.get(usize::from(copies.quorum) - 1)?.bytes;
         let store = |disk: u64| disk - scratch_bytes(disk);
         // Where hashing chooses among the disks it fills them unevenly, and the last room may be on fewer than a quorum.
         let is_hashed = disks.len() > usize::from(copies.other);
         let usable = |disk: u64| if is_hashed { store(store(disk)) } else { store(disk) };
-        let all = disks.iter().map(|&it| usable(it.min(disk))).fold(0, u64::saturating_add);
+        // How slowly a disk fills lies between two ends: all alike, or every site alike.
+        let held = |slowness: fn(&Disk) -> u64| {
+            let mut full_at = Vec::from_iter(disks.iter().map(|it| it.bytes.saturating_mul(slowness(it))));
+            full_at.sort();
+            let end = full_at[disks.len() - usize::from(copies.quorum)];
+            disks.iter().map(|it| usable(it.bytes.min(end / slowness(it)))).fold(0, u64::saturating_add)
+        };
+        let all = held(|_| 1).min(held(|disk| disk.site_size));
         Some(Self { level: store(disk), all, scratch_bytes: scratch_bytes(disk), copies })
     }
 
     /// How many more bytes of results fit beside `used`. Below zero, that many are lacking.
-    pub fn spare(self, used: Footprint) -> i64 {
+    pub(super) fn spare(self, used: Footprint) -> i64 {
         let [input, other] = [used.input, used.other].map(i128::from);
         let whole_on_a_quorum = i128::from(self.level) - input - other;
         let with_copies = input * i128::from(self.copies.input) + other * i128::from(self.copies.other);
-        let spread = (i128::from(self.all) - with_copies).div_euclid(self.copies.other.into());
+        let spread =
+            (i128::from(self.all) - with_copies - self.lag(used)).div_euclid(self.copies.other.into());
         whole_on_a_quorum.max(spread).clamp((-i64::MAX).into(), i64::MAX.into()) as i64
+    }
+
+    /// By how much hashing may leave the last stores short of their share of the input, beyond what half the scratch makes up for.
+    fn lag(self, used: Footprint) -> i128 {
+        // A store's standard deviation is at most half of that root, so this is four of them.
+        let each = (2 * used.unevenness.isqrt() * DISK_BLOCK_BYTES).min(used.input);
+        let slack = i128::from(self.scratch_bytes / 2) * i128::from(self.copies.other);
+        (i128::from(each) * i128::from(self.copies.quorum - 1) - slack).max(0)
     }
 }
 
 impl Stores {
+    /// Notaries' settings differ while they are being changed, and then the most copies count.
+    fn capacity_with(&self, placements: &Placements, copies: Copies) -> Option<Capacity> {
+        let copies = placements.values().fold(copies, |most, Placement { copies, .. }| Copies {
+            quorum: most.quorum.max(copies.quorum),
+            input: most.input.max(copies.input),
+            other: most.other.max(copies.other),
+        });
+        let site = |notary: &NodeId| placements.get(notary).map_or(*notary, |it| it.site);
+        let mut sizes = BTreeMap::<NodeId, u64>::new();
+        self.disks.keys().for_each(|notary| *sizes.entry(site(notary)).or_default() += 1);
+        let disks = self.disks.iter().map(|(notary, &bytes)| Disk { bytes, site_size: sizes[&site(notary)] });
+        Capacity::of(disks.collect(), copies)
+    }
+
     /// `None` if there is no limit, as in a bucket.
     pub fn capacity(&self) -> Option<Capacity> {
         self.capacity
@@ -102,6 +151,21 @@ impl Ledger {
         self.stores.disks.keys().copied()
     }
 
+    /// How many more bytes of results fit beside `used`. Below zero, that many are lacking.
+    pub(super) fn spare(&self, capacity: Capacity, used: Footprint) -> i64 {
+        capacity.spare(if self.format() >= 6 { used } else { Footprint { unevenness: 0, ..used } })
+    }
+
+    /// The command that logs this measure, and the first notary of its `site`, if that is worth it.
+    pub fn news_of(&self, measure: StoreMeasure, site: Option<NodeId>) -> Option<Command> {
+        let Some(site) = site.filter(|_| self.format() >= 6 && measure.disk_bytes.is_some()) else {
+            return self.is_news(&measure).then_some(Command::Measured(measure));
+        };
+        let is_known =
+            self.added.placements.get(&measure.notary) == Some(&Placement { copies: measure.copies, site });
+        (!is_known || self.is_news(&measure)).then_some(Command::MeasuredAt(Box::new(measure), site))
+    }
+
     /// Whether this measure is worth logging. A disk that drifts by less than half its scratch still holds all that was granted.
     pub fn is_news(&self, measure: &StoreMeasure) -> bool {
         let has_changed = match (self.stores.disks.get(&measure.notary), measure.disk_bytes) {
@@ -110,12 +174,12 @@ impl Ledger {
             }
             (known, now) => known.is_some() != now.is_some(),
         };
-        let same_disks = Capacity::of(self.stores.disks.values().copied().collect(), measure.copies);
+        let same_disks = self.stores.capacity_with(&self.added.placements, measure.copies);
         let has_lost_one = !measure.gone.is_empty() && self.stores.can_lose_a_disk(measure.copies);
         has_changed || has_lost_one || same_disks != self.stores.capacity
     }
 
-    pub(crate) fn record_measure(&mut self, measure: StoreMeasure) -> Outcome {
+    pub(crate) fn record_measure(&mut self, measure: StoreMeasure, site: Option<NodeId>) -> Outcome {
         let stores = &mut self.stores;
         stores.disks.remove(&measure.notary);
         stores.disks.extend(measure.disk_bytes.map(|bytes| (measure.notary, bytes)));
@@ -124,7 +188,18 @@ impl Ledger {
                 stores.disks.remove(notary);
             }
         }
-        stores.capacity = Capacity::of(stores.disks.values().copied().collect(), measure.copies);
+        let placements = &mut self.added.placements;
+        placements.extend(site.map(|site| (measure.notary, Placement { copies: measure.copies, site })));
+        for notary in
+            measure.gone.iter().chain([&measure.notary]).filter(|it| !stores.disks.contains_key(*it))
+        {
+            placements.remove(notary);
+        }
+        stores.capacity = stores.capacity_with(placements, measure.copies);
+        // No job may be acknowledged on a claim whose room has gone.
+        if self.format() >= 6 && self.room().free_bytes.is_some_and(|free| free < 0) {
+            self.take_back_all_claims();
+        }
         Outcome::Done
     }
 }
@@ -135,7 +210,8 @@ mod tests {
 
     fn spare(disks: &[u64], quorum: u8, input: u64) -> i64 {
         let copies = Copies { quorum, input: quorum, other: 3 };
-        Capacity::of(disks.into(), copies).unwrap().spare(Footprint::new(input, 0))
+        let disks = disks.iter().map(|&bytes| Disk { bytes, site_size: 1 });
+        Capacity::of(disks.collect(), copies).unwrap().spare(Footprint::new(input, 0))
     }
 
     #[test]

@@ -5,8 +5,10 @@ mod ancestry;
 mod authority;
 mod cold_starts;
 mod datasets;
+mod disks;
 mod loads;
 mod orders;
+mod queue;
 mod room;
 mod statuses;
 
@@ -71,9 +73,24 @@ impl Grid {
 
     /// One whose ledger is that of release 0.5.0.
     fn in_format_4() -> Self {
+        Self::in_format(4)
+    }
+
+    fn in_format(number: u32) -> Self {
         let mut grid = Self { ledger: Ledger::at_start_of_log(), ..Self::new() };
-        grid.apply(Command::Activate(assay_ledger::Format::V4));
+        grid.activate(number);
         grid
+    }
+
+    fn activate(&mut self, number: u32) {
+        self.apply(Command::Activate(assay_ledger::Format::numbered(number).unwrap()));
+    }
+
+    /// Goes on from a snapshot, as a coordinator that restarts does.
+    fn reload(&mut self) {
+        let snapshot = postcard::to_stdvec(&assay_ledger::Snapshot(self.ledger.clone())).unwrap();
+        self.ledger = postcard::from_bytes::<assay_ledger::Snapshot>(&snapshot).unwrap().0;
+        self.ledger.assert_invariants();
     }
 
     fn apply(&mut self, command: Command) -> Outcome {

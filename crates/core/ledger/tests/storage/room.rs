@@ -6,8 +6,8 @@ use assay_protocol::Copies;
 
 use super::*;
 
-const MB: u64 = 1_000_000;
-const DISK_BYTES: u64 = 700 * MB / 15 * 16;
+pub const MB: u64 = 1_000_000;
+pub const DISK_BYTES: u64 = 700 * MB / 15 * 16;
 
 impl Grid {
     /// One notary, whose store holds 700 MB.
@@ -17,7 +17,7 @@ impl Grid {
         grid
     }
 
-    fn measure(&mut self, bytes: u64) {
+    pub fn measure(&mut self, bytes: u64) {
         let copies = Copies { quorum: 1, input: 2, other: 3 };
         let notary = assay_commitment::SecretKey::from_bytes([9; 32]).id();
         let measure = StoreMeasure { notary, disk_bytes: Some(bytes), copies, gone: Vec::new() };
@@ -30,7 +30,7 @@ impl Grid {
         self.apply(Command::Begin(self.upload(job, &job.to_string(), 0).into(), terms))
     }
 
-    fn acknowledge(&mut self, job: u64, input_mb: u64, claim_mb: u64) {
+    pub fn acknowledge(&mut self, job: u64, input_mb: u64, claim_mb: u64) {
         assert_eq!(self.begin(job, given(input_mb, claim_mb)), Outcome::Opened(JobId(job)));
         let part = piece(job as u8, input_mb * MB);
         assert!(self.charge(job, part));
@@ -52,16 +52,16 @@ impl Grid {
         self.ledger.room_wait(self.ledger.running_job(JobId(job)).expect("it runs"))
     }
 
-    fn free_mb(&self) -> i64 {
+    pub fn free_mb(&self) -> i64 {
         (self.ledger.room().free_bytes.unwrap() as f64 / MB as f64).round() as i64
     }
 }
 
-fn given(input_mb: u64, claim_mb: u64) -> Terms {
+pub fn given(input_mb: u64, claim_mb: u64) -> Terms {
     Terms { input_bytes: input_mb * MB, result: ResultSize::Given(claim_mb * MB), ..Terms::default() }
 }
 
-fn must_wait(outcome: Outcome) -> bool {
+pub fn must_wait(outcome: Outcome) -> bool {
     matches!(outcome, Outcome::Refused(Refusal::RoomTaken { .. }))
 }
 
@@ -213,11 +213,112 @@ fn a_disk_that_another_program_fills_stops_new_grants_and_fails_no_job() {
 
 #[test]
 fn the_largest_output_on_the_largest_disk_overflows_no_grant() {
-    let mut grid = Grid::new();
+    let mut grid = Grid::in_format(5);
     grid.measure(u64::MAX);
     grid.pipeline.stages[0].tasks = 3;
     grid.pipeline.stages[0].extras = vec![Extra::File("{}".into())];
     grid.acknowledge(1, 1, 0);
     assert!(grid.grow(1, u64::MAX / MB));
     grid.ledger.assert_invariants();
+}
+
+#[test]
+fn a_size_that_the_sums_cannot_hold_is_refused() {
+    let (mut grid, refused) = (Grid::new(), Outcome::Refused(Refusal::BeyondAnyStore));
+    assert_eq!(grid.begin(1, given(u64::MAX / MB, 0)), refused);
+    assert_eq!(grid.begin(1, given(0, u64::MAX / MB)), refused);
+    grid.open(1);
+    assert!(!grid.charge(1, piece(1, u64::MAX)));
+    assert_eq!(grid.submit(1, &[piece(1, 1 << 49); 3]), refused, "its points could overflow");
+    assert_eq!(grid.submit(1, &[piece(1, MB)]), Outcome::Done);
+    assert_eq!(grid.apply(Command::Grow { job: JobId(1), task: TASK, bytes: u64::MAX, at: 0 }), refused);
+    assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, Phase::Failed);
+    assert_eq!(grid.ledger.kept_inputs().count(), 1);
+    grid.reload();
+}
+
+#[test]
+fn a_job_from_before_any_measure_waits_for_a_full_disk_in_every_format() {
+    for (first, last) in [(2, 4), (3, 4), (3, 5), (2, 6), (3, 6), (4, 6), (5, 6)] {
+        let mut grid = Grid::in_format(first);
+        grid.open(1);
+        grid.submit(1, &[piece(1, 10 * MB)]);
+        grid.activate(last);
+        grid.measure(20 * MB);
+        // As a coordinator does.
+        let grow =
+            |grid: &mut Grid| grid.ledger.check_growth(JobId(1), TASK, 30 * MB).is_ok() && grid.grow(1, 30);
+        assert!(!grow(&mut grid));
+        grid.reload();
+        grid.measure(DISK_BYTES);
+        assert!(grow(&mut grid), "from format {first} to {last}");
+    }
+}
+
+#[test]
+fn no_job_is_acknowledged_on_a_claim_whose_room_has_gone() {
+    let (mut grid, part) = (Grid::with_store(), piece(1, 100 * MB));
+    grid.begin(1, given(100, 400));
+    assert!(grid.charge(1, part));
+    grid.measure(300 * MB);
+    assert!(matches!(grid.submit(1, &[part]), Outcome::Refused(Refusal::NoRoom { .. })));
+}
+
+fn begin_backup(grid: &mut Grid, id: u64) {
+    let [ledgers_copied, ledgers_due, stores_due] = Default::default();
+    let backup = assay_ledger::Backup { id, revision: 0, ledgers_copied, ledgers_due, stores_due };
+    assert_eq!(grid.order(Action::BeginBackup(backup)), Outcome::Done);
+}
+
+#[test]
+fn what_is_given_up_during_a_backup_keeps_its_room_until_that_ends() {
+    let mut grid = Grid::with_store();
+    grid.acknowledge(1, 200, 70);
+    assert!(grid.grow(1, 40));
+    grid.begin(2, given(200, 70));
+    assert!(grid.charge(2, piece(2, 100 * MB)));
+    grid.begin(3, Terms { keeps_input: true, ..given(50, 0) });
+    grid.submit(3, &[piece(3, 50 * MB)]);
+    grid.stop(3);
+
+    begin_backup(&mut grid, 7);
+    grid.stop(1);
+    grid.apply(Command::Abandon(JobId(2)));
+    grid.order(Action::DeleteDataset(grid.ledger.job(JobId(3)).unwrap().dataset.unwrap()));
+    begin_backup(&mut grid, 8);
+    grid.reload();
+    assert_eq!(
+        (grid.ledger.room().kept_bytes / MB, grid.free_mb()),
+        (390, 310),
+        "claims that were not used are free"
+    );
+    assert_eq!(Vec::from_iter(grid.ledger.grants().into_values().map(|bytes| bytes / MB)), [240, 100, 50]);
+    assert!(matches!(grid.begin(4, given(400, 7)), Outcome::Refused(Refusal::RoomHeld { .. })));
+
+    grid.acknowledge(5, 280, 7);
+    assert!(!grid.grow(5, 40));
+    assert_eq!(grid.wait_of(5), Some(RoomWait::Backup));
+    grid.apply(Command::EndBackup(8));
+    assert_eq!((grid.wait_of(5), grid.free_mb()), (None, 380));
+}
+
+#[test]
+fn only_a_deletion_tells_the_notaries_to_erase_a_failed_jobs_dataset() {
+    use assay_protocol::Fate;
+    for format in [5, 6] {
+        let mut grid = Grid::in_format(format);
+        for (job, keeps_input) in [(1, true), (2, true), (3, false)] {
+            grid.begin(job, Terms { keeps_input, ..given(1, 1) });
+            grid.submit(job, &[piece(1, MB)]);
+            grid.stop(job);
+        }
+        grid.order(Action::DeleteDataset(grid.ledger.job(JobId(1)).unwrap().dataset.unwrap()));
+        assert_eq!(grid.ledger.fate(JobId(1)) == Fate::NoResult, format == 5);
+        grid.activate(6);
+        grid.reload();
+        assert_eq!(
+            [1, 2, 3].map(|job| grid.ledger.fate(JobId(job))),
+            [Fate::InputDeleted, Fate::NoResult, Fate::NoResult]
+        );
+    }
 }

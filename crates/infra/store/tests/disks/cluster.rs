@@ -55,6 +55,7 @@ pub struct World {
     pub forgets_before_input: AtomicBool,
     /// Whether `JOB` has ended without anybody's order to delete it.
     pub has_failed: AtomicBool,
+    pub is_input_deleted: AtomicBool,
     /// The plan of `JOB`, if a restore has taken it back. That of its record is its listing's hash.
     pub awaited_plan: Mutex<Option<Hash>>,
     /// Uploads that the ledger knows beside `JOB`.
@@ -175,6 +176,7 @@ impl LedgerQueries for World {
                         bytes: 0,
                     })
                 }
+                _ if self.is_input_deleted.load(Relaxed) => Fate::InputDeleted,
                 _ if self.has_failed.load(Relaxed) => Fate::NoResult,
                 Needed::Nothing | Needed::Input { listing: None } => Fate::Deleted,
             })

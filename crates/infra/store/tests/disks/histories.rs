@@ -101,3 +101,20 @@ async fn a_dataset_stays_if_the_ledger_goes_back_between_two_questions() {
     cluster.node(0).collect(&*cluster.world).await.unwrap_err();
     assert!(has_all(&cluster, &[part]));
 }
+
+#[tokio::test]
+async fn a_failed_jobs_dataset_outlasts_its_reopened_upload_until_the_ledger_says_that_it_is_deleted() {
+    let (cluster, part) = (Cluster::of(1), piece(1, 100));
+    cluster.node(0).check_format().await.unwrap();
+    cluster.node(0).migrate(6).await.unwrap();
+    let key = cluster.save_fully(Kind::Input, &part).await;
+    *cluster.world.input.lock().unwrap() = vec![part.name()];
+    cluster.world.has_failed.store(true, Relaxed);
+    for needed in [Needed::Input { listing: None }, Needed::Everything, Needed::Nothing, Needed::Nothing] {
+        collect(&cluster, needed).await;
+        assert!(has_all(&cluster, &[key]), "with {needed:?}");
+    }
+    cluster.world.is_input_deleted.store(true, Relaxed);
+    collect(&cluster, Needed::Nothing).await;
+    assert!(!cluster.dir(0).join(JOB.to_string()).exists());
+}

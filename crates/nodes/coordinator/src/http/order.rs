@@ -33,7 +33,12 @@ impl Submitter {
     /// Has the ledger do this in the caller's name.
     pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
         check_still_current(shared)?;
-        self.ledger.check_door(&action).map_err(refused)?;
+        if let Some((refusal, place)) = self.ledger.wait_at_door(&action) {
+            if let Some(command) = place {
+                shared.replica.propose(command).await.map_err(unproposed)?;
+            }
+            return Err(refused(refusal));
+        }
         self.check(shared.replica.propose(self.command(action)).await.map_err(unproposed)?)
     }
 

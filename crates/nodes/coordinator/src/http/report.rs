@@ -121,7 +121,7 @@ fn has_lost_data(job: &Job, shared: &Shared) -> bool {
 fn room_wait(job: &Job, shared: &Shared) -> Option<RoomWait> {
     Some(match shared.replica.peek(|ledger| ledger.room_wait(ledger.running_job(job.id)?))? {
         ledger::RoomWait::OtherJobs => RoomWait::OtherJobs,
-        ledger::RoomWait::ShrunkenStores => RoomWait::Operator,
+        ledger::RoomWait::ShrunkenStores | ledger::RoomWait::Backup => RoomWait::Operator,
     })
 }
 

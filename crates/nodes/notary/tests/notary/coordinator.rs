@@ -37,6 +37,7 @@ pub struct Coordinator {
     pub asked_about_mappers: Vec<NodeId>,
     /// So many more questions for the roster are turned away.
     pub rosters_to_withhold: u32,
+    pub charged: BTreeSet<assay_commitment::PieceRef>,
 }
 
 /// An attempt that has been assigned, and not reported on.
@@ -78,7 +79,7 @@ pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKe
 }
 
 impl Coordinator {
-    fn answer(&self, ask: Ask) -> Reply {
+    fn answer(&mut self, ask: Ask) -> Reply {
         match ask {
             Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(StorageState::Unknown)),
             Ask::Standing => Reply::Standing(Standing::Ready),
@@ -95,7 +96,10 @@ impl Coordinator {
             }),
             Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
             Ask::Measured { .. } => Reply::Noted,
-            Ask::Charge { .. } => Reply::Granted(Ok(())),
+            Ask::Charge { piece, .. } => {
+                self.charged.insert(piece);
+                Reply::Granted(Ok(()))
+            }
             Ask::Grow { .. } => Reply::Granted(Err(Denial::ForNow("other jobs have the room".into()))),
             Ask::Backup => Reply::Backup(None),
             Ask::Persisted { skip, .. } => {

@@ -282,3 +282,30 @@ async fn a_damaged_name_of_the_grid_does_not_keep_a_notary_from_starting() {
     fs::write(path, name).unwrap();
     grid.start_notary(0).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_notary_that_starts_charges_the_parts_that_the_ledger_has_not_counted() {
+    let mut grid = Grid::start(1).await;
+    let mut names = std::collections::BTreeSet::new();
+    for bytes in [100, 100_000] {
+        names.insert(grid.upload(0, &parts(1, bytes)[0]).await.unwrap());
+    }
+    grid.stop_notary(0);
+    grid.coordinator.lock().unwrap().charged.clear();
+    grid.start_notary(0).await.unwrap();
+    until(|| grid.coordinator.lock().unwrap().charged == names).await;
+}
+
+#[tokio::test]
+async fn a_notary_that_starts_deletes_the_drafts_of_an_interrupted_restore() {
+    let mut grid = Grid::start(1).await;
+    grid.stop_notary(0);
+    let drafts =
+        ["restoring", "store/restoring", "incoming/restoring"].map(|it| grid.configs[0].dir.join(it));
+    for draft in &drafts {
+        fs::create_dir_all(draft).unwrap();
+        fs::write(draft.join("part"), "half unpacked").unwrap();
+    }
+    grid.start_notary(0).await.unwrap();
+    assert!(!drafts.iter().any(|draft| draft.exists()));
+}

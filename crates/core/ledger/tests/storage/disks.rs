@@ -1,0 +1,114 @@
+//! Whatever the door admits fits the disks, as the store really places its copies.
+
+use assay_ledger::StoreMeasure;
+use assay_protocol::{
+    Copies,
+    placement::{score, spread_over_sites},
+};
+
+use super::{
+    room::{MB, given},
+    *,
+};
+
+/// Each notary's free bytes, and its site.
+struct Disks(Vec<(u64, usize)>);
+
+fn notary(at: usize) -> NodeId {
+    NodeId::from_bytes([at as u8; 32])
+}
+
+impl Disks {
+    fn copies(&self) -> Copies {
+        let input = if self.0.len() < 5 { 2 } else { 3 };
+        Copies { quorum: input, input, other: 3 }
+    }
+
+    fn report(&self, grid: &mut Grid, at: usize, copies: Copies) -> bool {
+        let (bytes, site) = self.0[at];
+        let measure = StoreMeasure { notary: notary(at), disk_bytes: Some(bytes), copies, gone: Vec::new() };
+        grid.ledger.news_of(measure, Some(notary(site))).map(|command| grid.apply(command)).is_some()
+    }
+
+    /// Says whether a quorum has taken the object. Another of its site stands in for a notary that is full, or else the next in rank.
+    fn save(&mut self, object: PieceRef, copies: u8) -> bool {
+        let mut ranked = Vec::from_iter(0..self.0.len());
+        ranked.sort_by_key(|&at| score(notary(at), object.hash));
+        spread_over_sites(&mut ranked, |&at| self.0[at].1);
+        let mut saved = 0;
+        while saved < copies && !ranked.is_empty() {
+            let (free, site) = &mut self.0[ranked.remove(0)];
+            let site = *site;
+            if *free >= object.bytes {
+                *free -= object.bytes;
+                saved += 1;
+            } else if let Some(beside) = ranked.iter().position(|&at| self.0[at].1 == site) {
+                ranked[..=beside].rotate_right(1);
+            }
+        }
+        saved >= self.copies().quorum
+    }
+}
+
+/// Whether the largest claim that is admitted beside this input can be stored, if any is admitted.
+fn does_claim_fit(
+    format: u32,
+    layout: &[(u64, usize)],
+    input_mb: u64,
+    parts: u64,
+    seed: u64,
+) -> Option<bool> {
+    let mut disks = Disks(layout.iter().map(|&(mb, site)| (mb * MB, site)).collect());
+    let (mut grid, copies) = (Grid::in_format(format), disks.copies());
+    (0..layout.len()).for_each(|at| _ = disks.report(&mut grid, at, copies));
+    let object = |at, bytes| PieceRef { hash: Hash::of_value("object", &(seed, at)), bytes };
+    let input = Vec::from_iter((0..parts).map(|at| object(at, input_mb * MB / parts)));
+    grid.begin(1, given(input_mb, 0));
+    if !input.iter().all(|&part| grid.charge(1, part) && disks.save(part, copies.input)) {
+        return None;
+    }
+    assert_eq!(grid.submit(1, &input), Outcome::Done);
+    grid.reload();
+    Some((0..grid.free_mb() as u64 / 4).all(|at| disks.save(object(parts + at, 4 * MB), copies.other)))
+}
+
+#[test]
+fn a_claim_fits_however_unequal_the_sites_and_however_few_the_parts() {
+    let layouts: [&[(u64, usize)]; 7] = [
+        &[(1000, 0), (1000, 1), (1000, 2)],
+        &[(1000, 0), (1000, 1), (1000, 0)],
+        &[(1000, 0), (1000, 1), (500, 0)],
+        &[(600, 0), (2000, 1), (600, 0)],
+        &[(1000, 0), (400, 0), (300, 0), (900, 3)],
+        &[(1000, 0), (1000, 1), (1000, 2), (1000, 3), (1000, 4)],
+        &[(1000, 0), (1000, 0), (300, 0), (1000, 3), (400, 3)],
+    ];
+    let outcomes = |format| {
+        let mut outcomes = Vec::new();
+        for layout in layouts {
+            for (seed, input_mb) in (0..).zip([300, 500, 700, 850, 900, 1100]) {
+                for parts in [1, 2, 3, 5, 8, 20, 300] {
+                    let fits = does_claim_fit(format, layout, input_mb, parts, seed);
+                    outcomes.extend(fits.map(|fits| (fits, layout, input_mb, parts)));
+                }
+            }
+        }
+        outcomes.into_iter().partition::<Vec<_>, _>(|it| it.0)
+    };
+    let ((fitted_before, stuck_before), (fitted, stuck)) = (outcomes(5), outcomes(6));
+    assert_eq!(stuck, []);
+    assert!(stuck_before.iter().any(|it| it.3 == 300) && stuck_before.iter().any(|it| it.1 == layouts[0]));
+    assert!(fitted.len() >= fitted_before.len(), "the door refuses too much");
+}
+
+#[test]
+fn notaries_that_disagree_about_copies_do_not_keep_changing_the_room() {
+    let (mut grid, disks) = (Grid::new(), Disks((0..3).map(|site| (800 * MB, site)).collect()));
+    let mut round = || {
+        [0, 1, 2].map(|at| {
+            disks.report(&mut grid, at, Copies { input: if at == 0 { 3 } else { 2 }, ..disks.copies() })
+        })
+    };
+    assert_eq!([round(), round()], [[true; 3], [false; 3]]);
+    assert!(matches!(grid.begin(1, given(800, 0)), Outcome::Refused(Refusal::NoRoom { .. })));
+}

@@ -1,0 +1,34 @@
+//! What a notary must know of its store, in order to hold that against the ledger's grants.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use assay_commitment::{NodeId, PieceRef};
+use assay_dataflow::JobId;
+
+use crate::{Error, Kind, Store, peer::OWN_SITE};
+
+impl Store {
+    /// The notary with the lowest id at this one's site.
+    pub fn first_of_site(&self) -> NodeId {
+        self.peers
+            .iter()
+            .filter(|peer| peer.site == OWN_SITE)
+            .map(|peer| peer.id())
+            .fold(self.me, NodeId::min)
+    }
+
+    /// The parts and attachments that this notary's own volume has of a job.
+    pub async fn input_here(&self, job: JobId) -> Result<Vec<PieceRef>, Error> {
+        self.volume.names(job, Kind::Input).await
+    }
+
+    /// How many rounds of garbage collection have begun.
+    pub fn collections(&self) -> usize {
+        self.collections.load(Relaxed)
+    }
+
+    /// Whether a notary is silent whose share has not yet passed to the others.
+    pub fn awaits_a_notary(&self) -> bool {
+        self.peers.iter().any(|peer| peer.is_silent() && !peer.presence.is_written_off())
+    }
+}
