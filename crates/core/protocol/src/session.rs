@@ -73,6 +73,13 @@ pub struct Holding {
     pub kept: crate::PieceRange,
 }
 
+impl Holding {
+    /// Names a job of which the runner has only fetched pieces, so that it is told when to forget them. No job has this task.
+    pub fn of_inputs(job: JobId) -> Self {
+        Self { job, task: TaskId::new(u8::MAX, u32::MAX), root: Root::REJECTED, kept: Default::default() }
+    }
+}
+
 /// What one worker has cost a notary that passes a job's pieces between workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Passed {
@@ -279,7 +286,7 @@ pub enum ToRunner {
     Time(u64),
     /// Takes the place of [`Welcome::roster`], when some coordinator has been given newer settings.
     Roster(Box<Roster>),
-    /// Notaries only: pass no more of the job's pieces to or from this worker, whose account has used up its cap.
+    /// Notaries only: for one lease, pass none of the job's pieces to or from this worker, whose account is over its cap.
     StopPassing {
         /// The job.
         job: JobId,

@@ -19,7 +19,7 @@ use assay_protocol::{
     Report, TableAck, TableLocation, TimeSpent,
 };
 use futures::FutureExt;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedMutexGuard, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -29,7 +29,7 @@ use crate::{
     fetch::{Fetcher, SourceUpdate, Sources},
     kernel::KernelRun,
     node::RunnerNode,
-    output_store::{InputCache, JobOutputs},
+    output_store::{InputCache, JobOutputs, OutputWriter},
     params::{BACKGROUND_DELAY, SAVE_PERIOD},
     transfer::PeerClient,
 };
@@ -258,12 +258,35 @@ impl Attempt {
         };
         let outcome = match run.earlier_output() {
             Some(output) => KernelOutcome::Output(output),
-            None => self.compute(move |program, workspace| run.execute(program, workspace)).await??,
+            None => {
+                let _turn = self.turn_of_wide_writer().await;
+                self.compute(move |program, workspace| {
+                    // The thread may outlast the attempt.
+                    let _turn = _turn;
+                    run.execute(program, workspace)
+                })
+                .await??
+            }
         };
         if matches!(outcome, KernelOutcome::Output(_)) {
             self.node.attempt_table.note_output(self.assignment.attempt);
         }
         Ok(outcome)
+    }
+
+    /// The memory that the writer of its output takes, which counts as its kernel's.
+    fn writer_bytes(&self) -> u64 {
+        let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
+        if kind.runs_kernel() { OutputWriter::overhead_bytes(pipeline.pieces(task)) } else { 0 }
+    }
+
+    /// Built-in kernels whose writers need other cores' memory too run one at a time. Users' kernels wait for memory in the CPU's queue.
+    async fn turn_of_wide_writer(&self) -> Option<OwnedMutexGuard<()>> {
+        let is_built_in = self.assignment.pipeline.stage(self.assignment.task.stage).budget.is_none();
+        if is_built_in && self.writer_bytes() > self.node.limits().writer_bytes_max() {
+            return Some(self.node.wide_writer_turn.clone().lock_owned().await);
+        }
+        None
     }
 
     /// Waits for a core, and runs `work` with the job's program on a thread that may block. A panic is an error.
@@ -284,7 +307,9 @@ impl Attempt {
         });
         let (Assignment { job, task, kind, pipeline, .. }, limits) = (&*self.assignment, self.node.limits());
         let budget = pipeline.stage(task.stage).budget.filter(|_| kind.runs_kernel());
-        let bounds = Bounds { memory_bytes: budget.map_or(0, |it| it.memory_bytes), time: limits.task_time };
+        let writer_bytes = self.writer_bytes();
+        let memory_bytes = budget.map_or(0, |it| it.memory_bytes.saturating_add(writer_bytes));
+        let bounds = Bounds { memory_bytes, time: limits.task_time };
         let (cpu, attachment_cache) = (self.node.cpu.clone(), self.attachment_cache.get().cloned());
         let spent = self.spent.clone();
         let work = move |program: &dyn Program| {
@@ -292,7 +317,7 @@ impl Attempt {
             let _in_use = attachment_cache;
             let bytes = match budget {
                 Some(_) => limits.kernels_bytes(),
-                None => limits.built_in_bytes(cpu.held_bytes()),
+                None => limits.built_in_bytes(cpu.held_bytes(), writer_bytes),
             };
             let began = Instant::now();
             let result =

@@ -44,6 +44,8 @@ pub struct RunnerNode {
     pub(crate) memory: MemoryPool,
     /// Held by the attempt that is asking a notary for pieces' names.
     pub(crate) column_turn: tokio::sync::Mutex<()>,
+    /// Held by the built-in kernel that writes more pieces than one core has the memory for.
+    pub(crate) wide_writer_turn: Arc<tokio::sync::Mutex<()>>,
     /// Cancelled when the runner is dropped.
     pub(crate) stopped: CancellationToken,
     /// The origin of the times that plans and reports go by.

@@ -94,6 +94,7 @@ impl Runner {
             saved_roster,
             cpu,
             memory: MemoryPool::new(limits.buffer_bytes),
+            wide_writer_turn: Arc::default(),
             column_turn: Default::default(),
             stopped: Default::default(),
             role: setup.role,

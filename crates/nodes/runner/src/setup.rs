@@ -169,11 +169,16 @@ impl Limits {
         (self.memory_bytes / 2).saturating_mul(self.cores.into()).max(self.kernels_bytes_min)
     }
 
-    /// The memory for a built-in kernel, while users' kernels hold `held_bytes`. It spills what does not fit, so it makes
-    /// do with less and need not wait for them.
-    pub(crate) fn built_in_bytes(&self, held_bytes: u64) -> u64 {
+    /// The memory for a built-in kernel, while users' kernels hold `held_bytes` and its own writer takes `writer_bytes`. It spills
+    /// what does not fit, so it makes do with less and need not wait for them.
+    pub(crate) fn built_in_bytes(&self, held_bytes: u64, writer_bytes: u64) -> u64 {
         let share = self.kernels_bytes().saturating_sub(held_bytes) / u64::from(self.cores.max(1));
-        share.clamp(self.memory_bytes / 8, self.memory_bytes / 2)
+        share.min(self.memory_bytes / 2).saturating_sub(writer_bytes).max(self.memory_bytes / 8)
+    }
+
+    /// The most that a built-in kernel can leave to its writer, of one core's memory.
+    pub(crate) fn writer_bytes_max(&self) -> u64 {
+        self.built_in_bytes(0, 0) - self.built_in_bytes(0, u64::MAX)
     }
 
     /// What a kernel may write before it spills. Growing buffers take up to twice this.

@@ -14,7 +14,7 @@ mod saved_inputs;
 mod writer;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     fs::{self, File, OpenOptions},
     io::{self, BufRead, BufWriter, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
@@ -251,7 +251,14 @@ impl OutputStore {
         input_cache
     }
 
-    /// Deletes the inputs that an earlier process left, if no attempt has wanted them. Their job may have ended meanwhile.
+    /// For an inventory, the jobs whose inputs an earlier process left, and no attempt has wanted. They may have ended meanwhile.
+    pub fn unclaimed_inputs(&self) -> Vec<Holding> {
+        let input_caches = self.input_caches.lock().unwrap();
+        let jobs = input_caches.iter().filter(|(_, it)| it.is_unclaimed()).map(|&((job, _), _)| job);
+        BTreeSet::from_iter(jobs).into_iter().map(Holding::of_inputs).collect()
+    }
+
+    /// Deletes the inputs that an earlier process left, if no attempt has wanted them.
     pub fn drop_unclaimed_inputs(&self) {
         self.input_caches.lock().unwrap().retain(|(_, input_cache)| !input_cache.is_unclaimed());
     }

@@ -35,8 +35,9 @@ pub struct OutputWriter<'a> {
     stopped: &'a CancellationToken,
     buffers: Vec<Vec<u8>>,
     kept: PieceRange,
-    /// The hash so far of each piece that is not kept, and their size.
-    dropped: Vec<blake3::Hasher>,
+    /// The hash so far of what has been spilled or dropped of each piece. It is empty while nothing can have been.
+    hashers: Vec<blake3::Hasher>,
+    /// The size of the pieces that are not kept.
     dropped_bytes: u64,
     bytes: u64,
     bytes_max: u64,
@@ -56,17 +57,19 @@ struct Spill {
     file: BufWriter<File>,
     bytes: u64,
     allocation: Allocation,
-    pieces: Vec<Spilled>,
+    /// Where each piece's bytes are in the file.
+    runs: Vec<Vec<Range<u64>>>,
     /// The latest write that was repeated, and where in the file it is.
     repeated: (Vec<u8>, Range<u64>),
 }
 
 impl Spill {
     /// Moves a piece's buffer to the file.
-    fn append(&mut self, piece: usize, buffer: &[u8]) -> io::Result<()> {
+    fn append(&mut self, piece: usize, buffer: &[u8], hasher: &mut blake3::Hasher) -> io::Result<()> {
         if !buffer.is_empty() {
             self.file.write_all(buffer)?;
-            self.pieces[piece].push(buffer, self.bytes..self.bytes + buffer.len() as u64);
+            hasher.update(buffer);
+            self.runs[piece].push(self.bytes..self.bytes + buffer.len() as u64);
             self.bytes += buffer.len() as u64;
         }
         Ok(())
@@ -80,20 +83,6 @@ struct Unstored {
     /// What it would have taken of the disk.
     bytes: u64,
     last_write: Vec<u8>,
-}
-
-/// The hash so far of one piece, and where its bytes are in the scratch file.
-#[derive(Clone, Default)]
-struct Spilled {
-    hasher: blake3::Hasher,
-    runs: Vec<Range<u64>>,
-}
-
-impl Spilled {
-    fn push(&mut self, bytes: &[u8], run: Range<u64>) {
-        self.hasher.update(bytes);
-        self.runs.push(run);
-    }
 }
 
 fn name_of(piece: &blake3::Hasher) -> PieceRef {
@@ -121,7 +110,7 @@ impl<'a> OutputWriter<'a> {
             stopped,
             buffers,
             kept: PieceRange::ALL,
-            dropped: Vec::new(),
+            hashers: Vec::new(),
             dropped_bytes: 0,
             bytes: 0,
             bytes_max,
@@ -134,10 +123,15 @@ impl<'a> OutputWriter<'a> {
         }
     }
 
+    /// The memory that a writer of so many pieces takes beside its buffers' contents: 2 kB for each.
+    pub fn overhead_bytes(pieces: u32) -> u64 {
+        u64::from(pieces) * size_of::<(blake3::Hasher, Vec<u8>, Vec<Range<u64>>)>() as u64
+    }
+
     /// Makes it store only these pieces.
     pub fn keeping(self, kept: PieceRange) -> Self {
         let hashers = if kept == PieceRange::ALL { 0 } else { self.buffers.len() };
-        Self { kept, dropped: vec![blake3::Hasher::new(); hashers], ..self }
+        Self { kept, hashers: vec![blake3::Hasher::new(); hashers], ..self }
     }
 
     /// The first write that was refused.
@@ -156,9 +150,13 @@ impl<'a> OutputWriter<'a> {
         if let Some(Unstored { full, .. }) = self.unstored {
             return Err(full);
         }
-        let (kept, dropped) = (self.kept, std::mem::take(&mut self.dropped));
+        if self.spill.is_some() {
+            self.empty_buffers()?;
+        }
+        let (kept, hashed) =
+            (self.kept, Vec::from_iter(std::mem::take(&mut self.hashers).iter().map(name_of)));
         let header_with = |names: Vec<PieceRef>| {
-            let name = |(at, name)| if kept.contains(at) { name } else { name_of(&dropped[at as usize]) };
+            let name = |(at, name)| if kept.contains(at) { name } else { hashed[at as usize] };
             let table = Arc::new(PieceTable((0..).zip(names).map(name).collect()));
             RecordHeader {
                 made_from: Some(made_from),
@@ -172,22 +170,20 @@ impl<'a> OutputWriter<'a> {
             let held = pieces[header.held_places()].to_vec();
             return Ok(job_outputs.insert(output_store.write_output(job_outputs, header, held)?));
         }
-        self.empty_buffers()?;
-        let Spill { file, pieces, bytes: distinct_bytes, allocation: _allocation, .. } =
+        let Spill { file, runs, bytes: distinct_bytes, allocation: _allocation, .. } =
             self.spill.expect("it has spilled");
         // Contiguous pieces are quicker to read, so the file is kept as it is only if that halves the output.
         let is_kept_as_is = distinct_bytes <= (self.bytes - self.dropped_bytes) / 2
-            && pieces.iter().map(|piece| piece.runs.len()).sum::<usize>() <= LAYOUT_RANGES_MAX;
-        let layout = is_kept_as_is.then(|| pieces.iter().map(|piece| piece.runs[..].into()).collect());
-        let names = pieces.iter().map(|piece| name_of(&piece.hasher)).collect();
-        let header = RecordHeader { layout, ..header_with(names) };
+            && runs.iter().map(Vec::len).sum::<usize>() <= LAYOUT_RANGES_MAX;
+        let layout = is_kept_as_is.then(|| runs.iter().map(|runs| runs[..].into()).collect());
+        let header = RecordHeader { layout, ..header_with(hashed.clone()) };
 
         let (mut from, mut window) = (file.into_inner()?, vec![0; WRITE_BYTES]);
         let put_in_order = |to: &mut dyn Write| {
             if is_kept_as_is {
                 return from.rewind().and_then(|()| io::copy(&mut from, to)).map(drop);
             }
-            for run in pieces.iter().flat_map(|piece| &piece.runs) {
+            for run in runs.iter().flatten() {
                 from.seek(SeekFrom::Start(run.start))?;
                 for start in run.clone().step_by(WRITE_BYTES) {
                     let window = &mut window[..(run.end - start).min(WRITE_BYTES as u64) as usize];
@@ -242,10 +238,11 @@ impl<'a> OutputWriter<'a> {
                 ),
                 bytes: 0,
                 allocation: self.output_store.allocate_disk(0)?,
-                pieces: vec![Spilled::default(); self.buffers.len()],
+                runs: vec![Vec::new(); self.buffers.len()],
                 repeated: Default::default(),
             }),
         };
+        self.hashers.resize_with(self.buffers.len(), blake3::Hasher::new);
         let buffer = std::mem::take(&mut self.buffers[piece]);
         self.buffered_bytes -= buffer.len() as u64;
         let bytes = spill.bytes + buffer.len() as u64;
@@ -260,7 +257,7 @@ impl<'a> OutputWriter<'a> {
             return Err(copy);
         }
         let allocation = self.output_store.allocate_disk(buffer.len() as u64)?;
-        let appended = spill.append(piece, &buffer);
+        let appended = spill.append(piece, &buffer, &mut self.hashers[piece]);
         spill.allocation.absorb(allocation);
         appended.map(|()| spill)
     }
@@ -278,7 +275,7 @@ impl<'a> OutputWriter<'a> {
     fn add(&mut self, piece: usize, bytes: &[u8]) -> io::Result<()> {
         let may_repeat = REPEAT_BYTES.contains(&bytes.len());
         if !self.kept.contains(piece as u32) {
-            self.dropped[piece].update(bytes);
+            self.hashers[piece].update(bytes);
             self.dropped_bytes += bytes.len() as u64;
         } else if let Some(unstored) = &mut self.unstored {
             if !may_repeat || unstored.last_write != bytes {
@@ -305,7 +302,8 @@ impl<'a> OutputWriter<'a> {
             spill.repeated = (bytes.to_vec(), spill.bytes - bytes.len() as u64..spill.bytes);
         }
         let spill = self.empty_buffer(piece)?;
-        spill.pieces[piece].push(bytes, spill.repeated.1.clone());
+        spill.runs[piece].push(spill.repeated.1.clone());
+        self.hashers[piece].update(bytes);
         Ok(true)
     }
 

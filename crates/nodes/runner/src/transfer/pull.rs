@@ -172,7 +172,7 @@ impl PeerClient<'_> {
             let PieceLocation::Output { task, piece } = want.location else { return Err(PullError::Missing) };
             match self
                 .node
-                .held_piece(self.capability.body.job, task, piece, AskedName::Whole(want.name))
+                .held_piece(self.capability.body.job, task, piece, AskedName::Whole(want.name), true)
                 .await
             {
                 Some((output, piece)) => {

@@ -274,3 +274,22 @@ async fn a_coordinator_of_another_grid_is_refused() {
     }));
     assert_eq!(worker.runner.stopped().await, expected);
 }
+
+#[tokio::test]
+async fn a_worker_that_comes_back_with_only_fetched_pieces_names_their_job_and_can_be_told_to_forget_it() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (
+        grid.worker().await,
+        grid.worker_with(assay_runner::Limits { memory_bytes: 8, ..assay_runner::Limits::worker() }).await,
+    );
+    let sources = map_all(&grid, &mut mapper).await;
+    let attempt = grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources[..2]);
+    reducer.expect_missing(attempt, &[2]).await;
+
+    let mut returned = grid.after_power_cut(&reducer).await;
+    assert_eq!(returned.inventory.holding, [Holding::of_inputs(JOB)]);
+    returned.tell(ToRunner::Forget(JOB));
+    eventually(|| returned.files("scratch").is_empty()).await;
+    grid.fail_over(&mut returned).await;
+    assert_eq!(returned.inventory.holding, []);
+}

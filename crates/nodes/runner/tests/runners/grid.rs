@@ -151,6 +151,17 @@ impl Grid {
         self.worker_from(new_key(), TempDir::new().unwrap(), limits).await
     }
 
+    /// Another worker, with the scratch files that this one would have left.
+    pub async fn after_power_cut(&mut self, worker: &Node) -> Node {
+        let dir = TempDir::new().unwrap();
+        let scratch = dir.path().join("scratch");
+        fs::create_dir(&scratch).unwrap();
+        for file in worker.files("scratch") {
+            fs::copy(&file, scratch.join(file.file_name().unwrap())).unwrap();
+        }
+        self.worker_from(new_key(), dir, Limits::worker()).await
+    }
+
     pub async fn worker_with_upload(&mut self, bytes_per_second: u64) -> Node {
         self.upload = RateLimiter::new(Some(bytes_per_second));
         self.worker().await

@@ -121,3 +121,16 @@ async fn a_busy_notary_is_given_ever_longer_to_answer() {
     let source = grid.map(&mut mapper, 0, &part(0)).await;
     assert!(grid.notary_service.tables.lock().unwrap().contains_key(&source.root));
 }
+
+#[tokio::test]
+async fn mappers_whose_hashers_exceed_the_memory_of_a_core_run_one_at_a_time() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker =
+        grid.worker_with(Limits { cores: toy::MAPPERS, memory_bytes: 20_000, ..Limits::worker() }).await;
+    for index in 0..toy::MAPPERS {
+        grid.assign(&worker, TaskId::new(0, index), AttemptKind::Produce, &[grid.upload(index, b"alone")]);
+    }
+    for _ in 0..toy::MAPPERS {
+        worker.answer().await;
+    }
+}

@@ -129,3 +129,20 @@ async fn a_notary_times_a_workers_uplink_and_says_so_if_nobody_calls() {
     notary.tell(ToRunner::TimeUplink(assay_protocol::Peer::open(absent, Vec::new())));
     assert_eq!(notary.report().await, Report::UplinkTimed { worker: absent, bytes_per_second: None });
 }
+
+#[tokio::test]
+async fn a_reader_of_another_pass_cannot_make_a_holder_give_up_its_output() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, me) = (grid.worker().await, new_key());
+    let mut assignment = grid.assignment(MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]);
+    assignment.kept = assay_protocol::PieceRange { start: 4, end: 8 };
+    grid.give(&mapper, assignment);
+    mapper.answer().await;
+    for (piece, is_kept) in [(0, false), (4, true)] {
+        let name = PieceRef::of(&toy::hand(&part(0), piece));
+        let wants = vec![WantedPiece::new(PieceLocation::Output { task: MAPPER, piece }, name)];
+        let capability = grid.capability(&me, TaskId::new(1, piece), AttemptKind::Produce);
+        let reply = query(&me, &mapper.peer(), &capability, &wants).await.unwrap();
+        assert_eq!(reply != [PIECE_MISSING], is_kept);
+    }
+}

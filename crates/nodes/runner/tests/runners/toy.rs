@@ -92,6 +92,11 @@ impl Program for Toy {
         if bytes.starts_with(b"slow") {
             run_slowly();
         }
+        if bytes == b"alone" {
+            static RUNNING: Mutex<()> = Mutex::new(());
+            let _running = RUNNING.try_lock().expect("no other such kernel runs");
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
         if let Some(spilled) = bytes.strip_prefix(b"spill") {
             io::Write::write_all(&mut workspace.scratch.file()?, &spilled.repeat(1000))?;
         }
