@@ -236,6 +236,12 @@ pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
 pub const CONNECTABLE_ONE_IN_MIN: usize = 4;
 /// What a notary's link is taken to carry unless its operator has set a limit, in bytes a second.
 pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
+/// This many times what an account was told to read may pass to it (`policy::caps`). Pieces are uneven, and transfers break.
+pub const PASSED_OVER_ASSIGNED: u64 = 4;
+/// An account that has been over its cap for this long starts afresh.
+pub const PASSING_STOP: Duration = Duration::from_mins(10);
+/// Working out an account's caps visits all its attempts, so one that is within them is not looked at again for this long.
+pub const CAPS_LIFETIME: Duration = seconds(10);
 
 // Sharing the grid (`state::submitters`, `step::attempts`).
 

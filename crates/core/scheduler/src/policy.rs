@@ -9,10 +9,11 @@
 //! | What is done again | [`redo`] | [`retry`] |
 //!
 //! All three rest on what a task [`needs`], on its [`estimate`]s, and on how far a worker is believed ([`claims`], [`sybils`],
-//! [`outsized`]). What proves an output is in [`audits`] and [`seals`].
+//! [`outsized`], [`caps`]). What proves an output is in [`audits`] and [`seals`].
 
 pub(crate) mod admit;
 pub(crate) mod audits;
+pub(crate) mod caps;
 pub(crate) mod claims;
 pub(crate) mod estimate;
 pub(crate) mod eviction;

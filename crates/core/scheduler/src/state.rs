@@ -10,6 +10,7 @@ mod interruption;
 mod invariants;
 mod job;
 mod pass;
+mod passing;
 mod prefetch;
 mod probation;
 mod quantiles;
@@ -44,6 +45,7 @@ pub(crate) use self::{
     interruption::Interruption,
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     pass::Pass,
+    passing::{Caps, Passing},
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
     quarantine::Quarantine,

@@ -233,11 +233,14 @@ impl Sim {
             ToRunner::InputClosed { job, pipeline } => self.on_input_closed(who, *job, pipeline),
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
             ToRunner::TakeInventory => {
-                self.passing.over_cap.retain(|&(notary, ..)| notary != who);
+                self.passing.over_cap.retain(|&(notary, ..), _| notary != who);
                 self.connect(who);
             }
             &ToRunner::StopPassing { job, worker } => {
-                _ = self.passing.over_cap.insert((who, job, index_of(worker)))
+                _ = self
+                    .passing
+                    .over_cap
+                    .insert((who, job, index_of(worker)), self.now + assay_liveness::LEASE)
             }
             ToRunner::TimeUplink(worker) => self.begin_timing(who, index_of(worker.id)),
             &ToRunner::Summoned { notary, .. } => {

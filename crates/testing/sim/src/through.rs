@@ -2,10 +2,7 @@
 //!
 //! Such a request waits in the holder's queue as the reader's own. Each chunk also takes its turn on the notary's link, both ways.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use assay_dataflow::JobId;
 use assay_fetch::params::REDIAL_AFTER;
@@ -20,7 +17,7 @@ pub(crate) struct SimPassing {
     failures: BTreeMap<(NodeIndex, NodeIndex), (Option<Duration>, u32)>,
     /// These two are by notary, job and worker.
     unreported: BTreeMap<(NodeIndex, JobId, NodeIndex), Passed>,
-    pub over_cap: BTreeSet<(NodeIndex, JobId, NodeIndex)>,
+    pub over_cap: BTreeMap<(NodeIndex, JobId, NodeIndex), Duration>,
 }
 
 impl Sim {
@@ -61,8 +58,10 @@ impl Sim {
     }
 
     pub(crate) fn passes(&self, notary: NodeIndex, job: JobId, ends: [NodeIndex; 2]) -> bool {
-        let is_served =
-            |end| self.can_connect(end, notary) && !self.passing.over_cap.contains(&(notary, job, end));
+        let is_served = |end| {
+            self.can_connect(end, notary)
+                && self.passing.over_cap.get(&(notary, job, end)).is_none_or(|&until| until <= self.now)
+        };
         self.nodes[notary].is_awake(self.now) && ends.into_iter().all(is_served)
     }
 

@@ -169,7 +169,11 @@ pub(super) fn gave_up(
         state.fleet.blame(runner, state.now, state.now - started, excuse);
     }
     // The room that was made is the best place for the retry. But a worker gets only one, since it may be lying.
-    if !is_cleared || state.task(job, task).retries > 0 {
+    let is_retry = state.task(job, task).retries > 0;
+    if is_cleared && is_retry && pool != SlotPool::Notary {
+        // Nobody knows how much the task needs. If it fits nowhere, it would clear each disk of the fleet in turn.
+        state.count_failure(job, task, runner);
+    } else if !is_cleared || is_retry {
         state.avoid(job, task, runner);
     }
     state.end_attempt(id);

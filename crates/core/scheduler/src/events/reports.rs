@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
-use assay_ledger::{Command, Ledger};
+use assay_ledger::{AccountId, Command, Job, Ledger};
 use assay_protocol::{
     Answer, AttemptId, AttemptKind, Finding, Missing, Passed, Progress, Report, TableLocation, ToRunner,
 };
@@ -12,7 +12,8 @@ use assay_protocol::{
 use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
-    policy::{claims, estimate, reach, shuffle},
+    params::CAPS_LIFETIME,
+    policy::{caps, claims, estimate, shuffle},
     state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
@@ -109,20 +110,34 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
     }
 }
 
-/// The notary is told each time that it names a worker whose account is over its cap, so a lost message is made up for.
+/// A stop lasts one lease, so the notary is told each time that it names a worker whose account is over its cap.
 /// The ledger says whose worker it is, since this leader may not have heard from it yet.
 fn take_passed(state: &mut State, ledger: &Ledger, notary: NodeId, passed: Passed) {
-    let Passed { job, worker, sent_bytes, other_bytes } = passed;
+    let Passed { job, worker, sent_bytes, .. } = passed;
     state.forwarded_bytes = state.forwarded_bytes.saturating_add(sent_bytes);
-    if let (Ok(account), Some(_)) = (ledger.members().admit(worker), ledger.running_job(job)) {
-        let Some(active) = state.running_job(ledger, job) else { return };
-        let spent = state.job_mut(job).passed_bytes.entry(account).or_default();
-        *spent = spent.saturating_add(sent_bytes).saturating_add(other_bytes);
-        if *spent <= reach::cap_bytes(state, active, account) {
-            return;
-        }
+    if let (Ok(account), Some(_)) = (ledger.members().admit(worker), ledger.running_job(job))
+        && state.running_job(ledger, job).is_none_or(|active| charge_passing(state, active, account, passed))
+    {
+        return;
     }
     state.send(vec![notary], ToRunner::StopPassing { job, worker });
+}
+
+/// Returns whether more may pass for the account.
+fn charge_passing(state: &mut State, job: &Job, account: AccountId, passed: Passed) -> bool {
+    let (now, passing) = (state.now, state.job_mut(job.id).passing.entry(account).or_default());
+    passing.charge(passed, now);
+    let is_known_within =
+        passing.caps.is_some_and(|(caps, at)| now < at + CAPS_LIFETIME && passing.is_within(caps));
+    // A new leader has yet to hear what its predecessor assigned.
+    if is_known_within || state.is_expecting_runners() {
+        return true;
+    }
+    let caps = caps::of(state, job, account, &state.jobs[&job.id].passing[&account].assigned);
+    let passing = state.job_mut(job.id).passing.entry(account).or_default();
+    passing.caps = Some((caps, now));
+    passing.over_cap_since = (!passing.is_within(caps)).then(|| passing.over_cap_since.unwrap_or(now));
+    passing.over_cap_since.is_none()
 }
 
 fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {

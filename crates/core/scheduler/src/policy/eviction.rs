@@ -15,7 +15,7 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
 use super::{estimate, needs, retry, standing};
 use crate::{
-    params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN},
+    params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN, WORKER_FAILURES_MAX},
     state::{Admission, AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -69,12 +69,14 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
     job.is_open() || awaits_others || runner.attempts.iter().any(|id| may_finish(&state.attempts[id]))
 }
 
-/// Whether a worker that has yet to fail at this attempt's task has room for it.
+/// Whether a worker that has yet to fail at this attempt's task has room for it. Its size is an estimate, which is believed
+/// only until several have failed.
 pub(crate) fn fits_elsewhere(state: &State, job: &Job, failed: &AttemptState) -> bool {
-    state.fleet.ranked(job.id, failed.pool).any(|worker| {
-        standing::could_take_over(state, job, failed, worker)
-            && has_room(state, job, worker, failed.cost.disk)
-    })
+    state.task(job.id, failed.task).avoided.len() < WORKER_FAILURES_MAX.into()
+        && state.fleet.ranked(job.id, failed.pool).any(|worker| {
+            standing::could_take_over(state, job, failed, worker)
+                && has_room(state, job, worker, failed.cost.disk)
+        })
 }
 
 /// One of the job's mappers that a notary holds, if some worker has the room to make it again.

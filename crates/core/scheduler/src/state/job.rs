@@ -8,7 +8,8 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Place, Principal, SlotPool, Waits,
+    Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Passing, Place, Principal, SlotPool,
+    Waits,
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
 };
@@ -30,7 +31,7 @@ pub(crate) struct JobState {
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
     /// What each account's workers have cost the notaries that pass pieces between workers.
-    pub passed_bytes: BTreeMap<AccountId, u64>,
+    pub passing: BTreeMap<AccountId, Passing>,
     pub outage: Option<Outage>,
     /// The task at which a notary last failed for an outage.
     pub outage_task: Option<TaskId>,
@@ -258,7 +259,7 @@ impl JobState {
             running: Default::default(),
             has_user_kernels: job.pipeline.stages.iter().any(|stage| stage.budget.is_some()),
             closing: None,
-            passed_bytes: BTreeMap::new(),
+            passing: BTreeMap::new(),
             outage: None,
             outage_task: None,
             place: Place::of_new(job),

@@ -184,6 +184,9 @@ pub(crate) fn begin(
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {
         *soft.stage_mut(task.stage).given.entry(runner).or_default() += 1;
     }
+    if let Some(account) = attempt.account {
+        soft.passing.entry(account).or_default().assigned.push((task, kind));
+    }
     state.begin_attempt(attempt);
 }
 

@@ -69,6 +69,7 @@ pub(super) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRa
         task.was_tried = !task.attempts.is_empty();
         task.avoided.clear();
         task.failures = 0;
+        (task.retries, task.retry_at) = Default::default();
         task.absence = Default::default();
         task.runs_on = RunsOn::Workers;
         state.dirty.insert((job.id, id));

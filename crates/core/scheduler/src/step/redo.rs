@@ -53,7 +53,7 @@ fn place_twins(state: &mut State, job: &Job, stage: u8) {
     }
     for task in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
         let soft = state.task(job.id, task);
-        if soft.is_redealt || !soft.is_held {
+        if soft.is_redealt || !soft.is_held || !needs::can_fetch(state, job, task, AttemptKind::Produce) {
             continue;
         }
         let relief_bytes = idle_lines::relief_bytes(state, job, task);

@@ -4,7 +4,7 @@
 //! checks no piece, since the reader verifies each chunk. It tells the leader what each worker has cost, and is told whom to stop serving.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     io,
     sync::{Arc, Mutex},
     time::Duration,
@@ -26,7 +26,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::{
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::io::ReaderStream;
 
@@ -51,7 +51,8 @@ pub struct PassThrough {
     holders: Lingering<NodeId, OnceCell<Multiplexed>>,
     shared_windows: Arc<Semaphore>,
     unreported: Mutex<BTreeMap<(JobId, NodeId), Passed>>,
-    over_cap: Mutex<HashSet<(JobId, NodeId)>>,
+    /// Until when each is refused. The leader renews a stop when it next hears of the worker, if that is still over its cap.
+    over_cap: Mutex<HashMap<(JobId, NodeId), Instant>>,
 }
 
 /// What one reader's requests share.
@@ -97,14 +98,16 @@ impl PassThrough {
         tokio::join!(reporting, self.holders.sweep());
     }
 
-    /// No more of this job's pieces pass to or from this worker.
+    /// For one lease, none of this job's pieces pass to or from this worker.
     pub fn stop(&self, job: JobId, worker: NodeId) {
-        self.over_cap.lock().unwrap().insert((job, worker));
+        let (mut over_cap, now) = (self.over_cap.lock().unwrap(), Instant::now());
+        over_cap.retain(|_, until| now < *until);
+        over_cap.insert((job, worker), now + LEASE);
     }
 
     /// These jobs have ended, or another leader counts for them.
     pub fn forget(&self, is_forgotten: impl Fn(JobId) -> bool) {
-        self.over_cap.lock().unwrap().retain(|&(job, _)| !is_forgotten(job));
+        self.over_cap.lock().unwrap().retain(|&(job, _), _| !is_forgotten(job));
     }
 
     /// Serves a reader that has shown a capability, until it hangs up, falls idle or opens another stream.
@@ -191,7 +194,10 @@ impl PassThrough {
 
     fn check_caps(&self, job: JobId, workers: [NodeId; 2]) -> io::Result<()> {
         let over_cap = self.over_cap.lock().unwrap();
-        match workers.into_iter().find(|&worker| over_cap.contains(&(job, worker))) {
+        match workers
+            .into_iter()
+            .find(|&worker| over_cap.get(&(job, worker)).is_some_and(|&until| Instant::now() < until))
+        {
             Some(worker) => {
                 Err(io::Error::other(format!("the account of {worker} has used up its cap for this job")))
             }

@@ -79,3 +79,12 @@ fn nobody_is_sent_to_read_an_outsized_output_before_its_auditors_agree() {
     assert!(table.vouchers() == 3 || table.adjudicated);
     finish(&mut grid, job);
 }
+
+#[test]
+fn a_task_that_fits_on_no_worker_does_not_try_each_that_has_a_spare_copy() {
+    let mut grid = grid_of(24, MachineModel { disk_bytes: 20_000_000, ..MachineModel::HOME });
+    let stages = [(Edge::FanIn, 96, 1), (Edge::FanIn, 96, 1), (Edge::FanIn, 1, 45), (Edge::FanOut, 48, 0)];
+    let job = run(&mut grid, caps::sweep(0, &stages));
+    let tries = attempts(&grid, job, 2, AttemptKind::Produce).len();
+    assert!(tries <= 6 && grid.now() < MINUTE / 2, "{tries} tries in {:?}", grid.now());
+}

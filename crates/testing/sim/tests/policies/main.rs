@@ -1,6 +1,7 @@
 //! One story for each of the scheduler's rules that the other tests would not miss. Each fails if its rule is taken out.
 
 mod audits;
+mod caps;
 mod disks;
 mod found_by_seeds;
 mod passes;

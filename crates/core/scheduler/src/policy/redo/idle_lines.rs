@@ -10,7 +10,7 @@ use assay_protocol::AttemptId;
 
 use crate::{
     params::{FRESH_ATTEMPT_MIN, LAG_TOLERATED},
-    policy::{estimate, shares, shuffle},
+    policy::{estimate, needs, shares, shuffle},
     state::{AttemptState, SlotPool, State},
 };
 
@@ -92,10 +92,12 @@ pub(crate) fn is_misplaced(state: &State, job: &Job, attempt: &AttemptState) -> 
         && 2 * reading.lacking().count() > job.pipeline.producers(attempt.task).count()
 }
 
-/// Whether an attempt is the slower of a mapper's two runs, and its copy would still be of use.
+/// Whether an attempt is the slower of a mapper's two runs, and its copy would still be of use. Nothing is kept or made
+/// again for a twin, so it lasts only while its inputs do.
 pub(crate) fn is_useful_twin(state: &State, job: &Job, attempt: &AttemptState) -> bool {
     let is_unread = |reducers| job.counts(reducers).current < job.pipeline.stage(reducers).tasks;
     state.task(job.id, attempt.task).is_redealt
         && attempt.is_making()
         && job.pipeline.shuffled_to(attempt.task.stage).is_some_and(is_unread)
+        && needs::can_fetch(state, job, attempt.task, attempt.kind)
 }

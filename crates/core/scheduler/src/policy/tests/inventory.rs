@@ -55,9 +55,9 @@ fn a_worker_that_reconnects_is_not_charged_the_size_that_a_liar_gave_its_output(
 fn a_worker_whose_inventory_has_yet_to_come_is_not_taken_to_be_over_its_cap() {
     let mut fixture = Fixture::sealed(8);
     handle(&mut fixture, SchedulerEvent::Gone(node(0)));
-    let mut is_stopped = |worker, sent_bytes| {
+    let mut is_stopped = |worker, other_bytes| {
         let report =
-            Report::Passed(vec![Passed { job: JOB, worker: node(worker), sent_bytes, other_bytes: 0 }]);
+            Report::Passed(vec![Passed { job: JOB, worker: node(worker), sent_bytes: 0, other_bytes }]);
         fixture.state.effects.clear();
         handle(&mut fixture, SchedulerEvent::Report { runner: node(NOTARY), report });
         format!("{:?}", fixture.state.effects).contains("StopPassing")

@@ -262,3 +262,21 @@ fn no_number_of_late_reducers_makes_a_wait_overflow_or_last_for_days() {
         assert!(awaited.max(patience) < seconds(24 * 3600), "{late} late: {awaited:?}, {patience:?}");
     }
 }
+
+#[test]
+fn a_twin_lasts_only_while_its_input_can_be_fetched() {
+    let mut plan = pipeline(2, [ProofMethod::FullAudit(0); 3]);
+    (plan.stages[1].edge, plan.stages[2].edge) = (Edge::FanIn, Edge::AllToAll);
+    let (mut fixture, input, mapper) = (Fixture::new(plan), TaskId::new(0, 0), TaskId::new(1, 0));
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    fixture.state.task_mut(JOB, mapper).is_redealt = true;
+    let twin = fixture.begin(1, mapper, AttemptKind::Produce);
+    for is_available in [true, false] {
+        fixture.state.task_mut(JOB, input).available = is_available;
+        let Fixture { state, job, .. } = &fixture;
+        assert_eq!(
+            crate::policy::redo::idle_lines::is_useful_twin(state, job, &state.attempts[&twin]),
+            is_available
+        );
+    }
+}
