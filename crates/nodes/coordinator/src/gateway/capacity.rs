@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use assay_api::Fleet;
 use assay_commitment::NodeId;
 use assay_https::{Caller, Later};
 use assay_limits::TokenBucket;
@@ -25,6 +26,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use tokio::time::timeout;
 
 use super::Gateway;
 use crate::{params::RETURN_GAP, shared::Shared};
@@ -39,6 +41,8 @@ const SESSIONS_MAX: u64 = 120_000;
 /// So many newcomers may come to a full coordinator together, and each still be given its time. It is well below the 512
 /// connections that they share with everybody else.
 const NEWCOMERS_AT_ONCE: u32 = 200;
+/// How long the first newcomers wait for the leader to say who is here.
+const VIEW_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The bound on this gateway's sessions.
 pub(super) struct Capacity {
@@ -48,7 +52,7 @@ pub(super) struct Capacity {
     newcomers: Mutex<NewcomerPace>,
     /// When the first newcomer found this coordinator's ledger current.
     current_since: OnceLock<Instant>,
-    /// How many newcomers have come during the first lease after that.
+    /// How many newcomers have been let in during the first lease after that.
     early_newcomers: AtomicUsize,
 }
 
@@ -118,22 +122,34 @@ impl Capacity {
             && !was_at_work(shared, worker)
             && shared.replica.read(|_| ()).await.is_ok()
         {
+            // The leader's view says how many of those have sessions elsewhere.
+            let mut views = shared.view.subscribe();
+            let _ = timeout(VIEW_WAIT_MAX, views.wait_for(|view| view.fleet.notaries > 0)).await;
             self.current_since.get_or_init(Instant::now);
         }
     }
 
-    /// Whether a worker would take a place that is kept, after a restart, for this coordinator's share of those who were at work.
-    /// Until the ledger is current, every place is.
+    /// Whether a worker would take a place that is kept, after a restart, for this coordinator's share of those who were at work, as far as
+    /// the leader misses them. Until the ledger is current, every place is.
     fn is_kept_from(&self, shared: &Shared, worker: NodeId) -> bool {
         let Some(since) = self.current_since.get() else { return !was_at_work(shared, worker) };
         if since.elapsed() > LEASE || was_at_work(shared, worker) {
             return false;
         }
-        let awaited = shared.replica.peek(|ledger| ledger.handover().accounts.len());
+        let (at_work, awaited) =
+            shared.replica.peek(|it| (it.handover().accounts.len(), it.handover().awaited.len()));
+        let missing = missing_accounts(at_work, awaited, &shared.view().fleet);
         let roster = &shared.config.roster;
-        let kept = (awaited + roster.notaries.len()).div_ceil(roster.coordinators.len());
-        awaited > 0 && self.early_newcomers.fetch_add(1, Relaxed) + kept >= self.sessions_max
+        let kept = missing.min((at_work + roster.notaries.len()).div_ceil(roster.coordinators.len()));
+        let take_place = |taken: usize| (kept == 0 || taken + kept < self.sessions_max).then_some(taken + 1);
+        self.early_newcomers.fetch_update(Relaxed, Relaxed, take_place).is_err()
     }
+}
+
+/// How many of the accounts that the ledger has `at_work` have no session anywhere. A new leader notes those that it has `awaited`.
+fn missing_accounts(at_work: usize, awaited: usize, fleet: &Fleet) -> usize {
+    // The fleet's accounts include those that are between coordinators, and its workers do not.
+    awaited.max(at_work.saturating_sub(fleet.accounts.min(fleet.workers) as usize))
 }
 
 /// Raises the limit as far as it may: the usual 1,024 is only a default, for programs that use `select`.
@@ -233,6 +249,13 @@ mod tests {
         assert_eq!(admitted(), 200);
         tokio::time::advance(Duration::from_secs(1)).await;
         assert_eq!(admitted(), 50);
+    }
+
+    #[test]
+    fn no_place_is_kept_for_workers_that_have_sessions_elsewhere() {
+        let missing =
+            |workers, accounts| missing_accounts(6, 0, &Fleet { workers, accounts, ..Fleet::default() });
+        assert_eq!([missing(6, 6), missing(4, 6), missing(9, 5), missing(0, 0)], [0, 2, 1, 6]);
     }
 
     #[test]

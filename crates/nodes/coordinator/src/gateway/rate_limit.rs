@@ -12,6 +12,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_limits::TokenBucket;
+use assay_protocol::AttemptId;
 use tokio::time::Instant;
 
 /// A message costs at most 0.1 ms, so 500 flooding workers cost the grid at most 2.5 cores. An honest runner's progress
@@ -42,37 +43,50 @@ impl MessageRateLimiters {
 
     pub fn forget_refilled(&self) {
         let is_kept = |kept: &Arc<Mutex<MessageRateLimiter>>| {
-            Arc::strong_count(kept) > 1 || !kept.lock().unwrap().0.is_full()
+            Arc::strong_count(kept) > 1 || !kept.lock().unwrap().tokens.is_full()
         };
         self.0.lock().unwrap().retain(|_, rate_limiter| is_kept(rate_limiter));
     }
 }
 
 /// One runner's token bucket. A token is one short message, and the balance may be negative.
-pub(super) struct MessageRateLimiter(TokenBucket);
+pub(super) struct MessageRateLimiter {
+    tokens: TokenBucket,
+    /// The latest attempt that an inventory has listed.
+    last_brought: Option<AttemptId>,
+}
 
 impl MessageRateLimiter {
     fn new() -> Self {
-        Self(TokenBucket::new(MESSAGES_PER_SECOND, BURST_MAX))
+        Self { tokens: TokenBucket::new(MESSAGES_PER_SECOND, BURST_MAX), last_brought: None }
     }
 
     pub fn reward_assignment(&mut self) {
-        self.0.grant(MESSAGES_PER_ASSIGNMENT, 10.0 * BURST_MAX);
+        self.tokens.grant(MESSAGES_PER_ASSIGNMENT, 10.0 * BURST_MAX);
+    }
+
+    /// Attempts that were assigned through another gateway are answered here too. Each is rewarded only once.
+    pub fn reward_brought(&mut self, attempts: impl Iterator<Item = AttemptId>) {
+        let rewarded = self.last_brought;
+        for attempt in attempts.map(Some).filter(|&it| it > rewarded) {
+            self.last_brought = self.last_brought.max(attempt);
+            self.reward_assignment();
+        }
     }
 
     /// Pays for a frame.
     pub fn spend(&mut self, bytes: usize) {
-        self.0.spend(1.0 + bytes as f64 / BYTES_PER_MESSAGE);
+        self.tokens.spend(1.0 + bytes as f64 / BYTES_PER_MESSAGE);
     }
 
     /// Pays for a [`Report::Moved`](assay_protocol::Report::Moved).
     pub fn spend_on_move(&mut self) {
-        self.0.spend(MESSAGES_PER_MOVE);
+        self.tokens.spend(MESSAGES_PER_MOVE);
     }
 
     /// How long to wait before reading the next frame.
     pub fn delay(&self) -> Duration {
-        self.0.debt_ends().map_or(Duration::ZERO, |ends| ends - Instant::now())
+        self.tokens.debt_ends().map_or(Duration::ZERO, |ends| ends - Instant::now())
     }
 }
 
@@ -98,6 +112,17 @@ mod tests {
             rate_limiter.spend(400);
             assert_eq!(rate_limiter.delay(), Duration::ZERO);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_to_attempts_from_another_gateway_do_not_wait_but_listing_them_again_earns_nothing() {
+        let mut rate_limiter = MessageRateLimiter::new();
+        let has_waited = [(); 2].map(|()| {
+            rate_limiter.reward_brought((0..5000).map(AttemptId));
+            (0..10_000).for_each(|_| rate_limiter.spend(400));
+            !rate_limiter.delay().is_zero()
+        });
+        assert_eq!(has_waited, [false, true]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -48,8 +48,10 @@ const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
 /// Well above an inventory with the most attempts. Outputs come in pages, so their number does not count.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
-/// The slowest line on which a long frame arrives in time: 400 kbit/s. That is the rate at which a worker pays for it.
-const FRAME_BYTES_PER_SECOND_MIN: u64 = 50 << 10;
+/// The slowest line on which a long frame arrives in time. It is below the least upload that a volunteer can set, 100 kbit/s.
+const FRAME_BYTES_PER_SECOND_MIN: u64 = 10 << 10;
+/// No frame gets more time than one of this size, which is above any honest worker's inventory.
+const TIMED_FRAME_BYTES_MAX: usize = 2 << 20;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
@@ -288,6 +290,10 @@ impl Session {
                     validate_inventory(&gateway.shared.newest_roster.get(), self.runner, &mut inventory)
                         .await?;
                     self.set_cores(inventory.cores);
+                    self.rate_limiter
+                        .lock()
+                        .unwrap()
+                        .reward_brought(inventory.running.iter().map(|it| it.body.attempt));
                     let running = inventory.running.iter().map(|capability| capability.body.job);
                     let jobs = running.chain(inventory.holding.iter().map(|holding| holding.job));
                     *self.jobs.lock().unwrap() = jobs.filter(|&job| is_running(gateway, job)).collect();
@@ -398,7 +404,8 @@ impl Session {
 
 /// Without a deadline, a frame that drips in would hold its room for ever.
 async fn read_in_time(from: &mut (impl AsyncRead + Unpin), bytes: usize) -> Result<ToCoordinator, Error> {
-    let allowed = LEASE + Duration::from_secs(bytes as u64 / FRAME_BYTES_PER_SECOND_MIN);
+    let allowed =
+        LEASE + Duration::from_secs(bytes.min(TIMED_FRAME_BYTES_MAX) as u64 / FRAME_BYTES_PER_SECOND_MIN);
     decode(&timeout(allowed, read_content(from, bytes)).await.map_err(|_| Error::Timeout(allowed))??)
 }
 
@@ -431,6 +438,19 @@ fn is_running(gateway: &Gateway, job: JobId) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_inventory_with_the_most_attempts_arrives_at_the_least_upload_rate() {
+        const BYTES_PER_SECOND: usize = 100_000 / 8 * 9 / 10;
+        let (mut theirs, mut ours) = tokio::io::duplex(BYTES_PER_SECOND);
+        tokio::spawn(async move {
+            while theirs.write_all(&[0; BYTES_PER_SECOND]).await.is_ok() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let read = read_in_time(&mut ours, 256 * assay_protocol::Inventory::RUNNING_MAX).await;
+        assert!(!matches!(read, Err(Error::Timeout(_))));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_longest_frame_may_come_over_a_slow_line_but_may_not_drip() {
