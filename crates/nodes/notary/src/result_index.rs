@@ -3,11 +3,11 @@
 
 use std::{
     io::{self, Write},
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
-use assay_api::lookup::INDEXING;
+use assay_api::{lookup::INDEXING, notary::BUSY};
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::JobId;
 use assay_store::{Excerpt, Key, Kind};
@@ -23,6 +23,8 @@ use crate::{
 
 /// How long a request waits for an index, before it is told to ask again.
 const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Callers are sent to another notary once indexing has read nothing for this long, as on a disk whose reads hang.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Most spans are so small that their cost is all waiting.
 const SPANS_AT_ONCE: usize = 8;
 /// Only a span with a huge bucket is longer. It lies in scratch space until its part of the proof is written.
@@ -61,6 +63,20 @@ impl ResultIndex {
     }
 }
 
+/// When the indexing of any result last began, or read something. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct IndexingWatch(Arc<Mutex<Option<Instant>>>);
+
+impl IndexingWatch {
+    fn note_progress(&self) {
+        *self.0.lock().unwrap() = Some(Instant::now());
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.0.lock().unwrap().is_some_and(|at| at.elapsed() > SILENCE_MAX)
+    }
+}
+
 impl Notary {
     /// The work goes on after a caller has given up, so asking again never starts it over.
     pub async fn result_index(self: &Arc<Self>, job: JobId) -> Result<Arc<ResultIndex>, Error> {
@@ -69,11 +85,15 @@ impl Notary {
             tokio::spawn(async move { notary.caches.indexes.get(job, (), notary.index_result(job)).await });
         match timeout(WAIT_MAX, indexing).await {
             Ok(ended) => ended.map_err(io::Error::other)?,
+            Err(_) if self.indexing.is_stuck() => {
+                Err(Error::Local(format!("{BUSY} an index that is making no progress")))
+            }
             Err(_) => Err(Error::Local(format!("{INDEXING} for its first look-up; try again in a moment"))),
         }
     }
 
     async fn index_result(&self, job: JobId) -> Result<Arc<ResultIndex>, Error> {
+        self.indexing.note_progress();
         let listing = self.listing(job).await?;
         let (text_hashes, shards) = GraphIndex::files_in(&listing)?;
         let reading = stream::iter(shards.clone())
@@ -105,6 +125,8 @@ impl Notary {
         let _permit = self.fetches.acquire().await;
         let reading = self.store.read(Kind::Result.key(job, name.hash), name.bytes);
         let chunks = reading.await.map_err(|error| self.lost_or(error))?.chunks;
+        let watch = self.indexing.clone();
+        let chunks = chunks.inspect(move |_| watch.note_progress());
         let mut shard = SyncIoBridge::new(StreamReader::new(chunks.map_err(io::Error::other)));
         blocking(move || {
             let index = ShardIndex::read(io::BufReader::with_capacity(1 << 16, &mut shard));

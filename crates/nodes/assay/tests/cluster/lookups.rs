@@ -281,3 +281,26 @@ fn no_byte_of_a_damaged_copy_reaches_a_resumed_download_or_a_count() {
     assert_eq!(response.unwrap().status(), 503);
     assert!(cluster.command(["result", "query", &format!("job:{job}"), &"A".repeat(31)]).succeed().is_err());
 }
+
+/// Clients and coordinators then ask another notary, as they do when one is busy with downloads.
+#[cfg(unix)]
+#[test]
+fn a_notary_whose_reads_hang_stops_saying_that_it_is_indexing() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let job = Reads::new("1M", 1).submit(&cluster, "--wait --reducers 1 --graph-tasks 1");
+    let shard = files_in(&fetch(&cluster, job)).iter().map(|it| fs::read(it).unwrap()).max_by_key(Vec::len);
+    let stored = files_in(&cluster.node("notary-0").unwrap().dir.join("store"));
+    let copy = stored.into_iter().find(|it| fs::read(it).ok() == shard).unwrap();
+    // Opening a pipe hangs, as nobody writes to it.
+    let (pipe, said) = (cluster.dir().join("pipe"), cluster.dir().join("said"));
+    Command::new("mkfifo").arg(&pipe).succeed().unwrap();
+    fs::rename(&pipe, &copy).unwrap();
+
+    let mut query = cluster.command(["result", "query", &format!("job:{job}"), &"A".repeat(31)]);
+    let mut query = query.stderr(fs::File::create(&said).unwrap()).spawn().unwrap();
+    let is_told = until("the notary to say that it is busy", Duration::from_secs(300), || {
+        Ok(fs::read_to_string(&said)?.contains(assay_api::notary::BUSY).then_some(()))
+    });
+    query.kill().and_then(|()| query.wait()).unwrap();
+    is_told.unwrap();
+}
