@@ -1,4 +1,4 @@
-//! The SDK's `getopt`, `rand` and `qsort`, against this machine's glibc.
+//! The SDK's `getopt`, `rand`, `qsort` and `mmap`, against this machine's glibc.
 
 use std::process::Command;
 
@@ -17,6 +17,17 @@ fn a_ported_program_draws_the_numbers_and_sorts_ties_as_it_does_with_glibc() {
     assert_prints_as_with_glibc(&["ties.c"], 4000);
 }
 
+#[test]
+fn a_ported_program_with_states_of_its_own_draws_the_numbers_that_it_does_with_glibc() {
+    assert_prints_as_with_glibc(&["states.c"], 100_000);
+}
+
+#[test]
+fn a_ported_program_finds_zeros_after_the_end_of_a_mapped_file() {
+    assert_prints_as_with_glibc(&["mapped.c"], 4096);
+}
+
+/// The program can open the first of its sources.
 fn assert_prints_as_with_glibc(sources: &[&str], bytes_min: usize) {
     let dir = tempfile::tempdir().unwrap();
     for (compiler, program) in [("cc", "native"), (CC, "m.wasm")] {
@@ -24,14 +35,21 @@ fn assert_prints_as_with_glibc(sources: &[&str], bytes_min: usize) {
         compile.arg("-fsigned-char").args(sources).arg("-o").arg(dir.path().join(program));
         assert!(compile.current_dir(SOURCES).status().unwrap().success());
     }
-    let stage =
-        format!("[[stage]]\nname = 'c'\ncommand = ['m.wasm', '{{task}}']\ntasks = {SEEDS}\nfiles = ['{{}}']");
+    fs::copy(format!("{SOURCES}/{}", sources[0]), dir.path().join(sources[0])).unwrap();
+    let side = format!("side_inputs = ['{}']", sources[0]);
+    let stage = format!(
+        "[[stage]]\n{side}\nname = 'c'\ncommand = ['m.wasm', '{{task}}']\ntasks = {SEEDS}\nfiles = ['{{}}']"
+    );
     fs::write(dir.path().join("p.toml"), stage).unwrap();
     let ported = load(&UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap());
     let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
 
     for seed in 0..SEEDS {
-        let native = Command::new(dir.path().join("native")).arg(seed.to_string()).output().unwrap();
+        let native = Command::new(dir.path().join("native"))
+            .arg(seed.to_string())
+            .current_dir(SOURCES)
+            .output()
+            .unwrap();
         assert!(native.status.success() && native.stdout.len() > bytes_min);
         let mut outputs = vec![Vec::new()];
         ported.run(TaskId::new(0, seed), &[], &mut outputs, &workspace).unwrap();
