@@ -66,21 +66,34 @@ pub(crate) fn read(dir: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-/// Raises the stamp whenever the ledger's format passes it. It returns only if the disk fails.
+/// Raises the stamp whenever the ledger's format passes it. It never returns.
 pub(crate) async fn follow_ledger(shared: Arc<Shared>, mut stamped: u32) {
     migrate_old_ledger(&shared).await;
     loop {
         shared.replica.until(|ledger| ledger.format() > stamped).await;
-        let (dir, format) = (shared.config.dir.clone(), shared.replica.peek(|ledger| ledger.format()));
+        let format = shared.replica.peek(|ledger| ledger.format());
         if format <= stamped {
             // The replica has stopped, and will say why.
             return std::future::pending().await;
         }
-        match tokio::task::spawn_blocking(move || write(&dir, format)).await {
-            Ok(Ok(())) => tracing::info!(format, "the ledger has been migrated"),
-            failure => return tracing::error!(?failure, "cannot stamp the ledger's folder"),
-        }
+        let warn = |error| tracing::warn!(%error, format, "cannot stamp the ledger's folder yet");
+        write_patiently(&shared.config.dir, format, warn).await;
+        tracing::info!(format, "the ledger has been migrated");
         stamped = format;
+    }
+}
+
+/// Tries until the disk takes the stamp.
+async fn write_patiently(dir: &Path, format: u32, on_first_failure: impl FnOnce(io::Error)) {
+    let mut on_failure = Some(on_first_failure);
+    loop {
+        let dir = dir.to_owned();
+        let written = tokio::task::spawn_blocking(move || write(&dir, format)).await;
+        let Err(error) = written.map_err(io::Error::from).flatten() else { return };
+        if let Some(report) = on_failure.take() {
+            report(error);
+        }
+        tokio::time::sleep(LEDGER_POLL).await;
     }
 }
 
@@ -115,4 +128,13 @@ pub(crate) fn replace(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     fs::rename(draft_path, dir.join(name))?;
     // Windows cannot open a folder, and journals names by itself.
     if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
+}
+
+#[tokio::test]
+async fn a_stamp_that_the_disk_refuses_is_written_once_it_can_be() {
+    let dir = tempfile::tempdir().unwrap();
+    let obstacle = dir.path().join(stamp::FILE_NAME).with_extension("draft");
+    fs::create_dir(&obstacle).unwrap();
+    write_patiently(dir.path(), 5, |_| fs::remove_dir(&obstacle).unwrap()).await;
+    assert_eq!(read(dir.path(), stamp::FILE_NAME).unwrap(), Some(stamp::encode(5).into_bytes()));
 }
