@@ -27,6 +27,7 @@ mod storage;
 mod submit;
 mod submit_args;
 mod templates;
+mod threads;
 mod wait;
 
 use std::sync::Arc;

@@ -61,14 +61,12 @@ pub trait JobPlanner: Send + Sync {
     /// A low estimate of the bytes that the upload will store, from the files' sizes. An input is measured before its upload
     /// only if this does not fit in the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
     fn guess_stored_bytes(&self, input: &[InputSample]) -> u64 {
-        let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
-        files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
+        file_bytes(input) / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
     }
 
     /// The likeliest size of what the upload will store. The grid grants that much before the first byte is sent.
     fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
-        let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
-        files + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
+        file_bytes(input).saturating_add(self.attachments().iter().map(|piece| piece.name().bytes).sum())
     }
 
     /// The bytes of the program's attachments, in order.
@@ -163,7 +161,15 @@ pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
 
 /// An estimate of the bases in the files. Pipes count as empty.
 pub(crate) fn bases(input: &[InputSample]) -> u64 {
-    input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
+    input
+        .iter()
+        .map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head))
+        .fold(0, u64::saturating_add)
+}
+
+/// A file's size may be an archive's word, or the user's.
+fn file_bytes(input: &[InputSample]) -> u64 {
+    input.iter().filter_map(|(bytes, _)| *bytes).fold(0, u64::saturating_add)
 }
 
 /// The bases that an upload was declared to have, if it has asked for this much room.
@@ -252,4 +258,10 @@ impl JobPlanner for UserPipeline {
     fn program_files(&self) -> &[ProgramFile] {
         &self.program_files
     }
+}
+
+#[test]
+fn sizes_that_add_up_to_more_than_can_be_counted_do_not_look_small() {
+    let input = [(Some(u64::MAX), b">".to_vec()), (Some(1000), b">".to_vec())];
+    assert_eq!([bases(&input), file_bytes(&input)], [u64::MAX; 2]);
 }

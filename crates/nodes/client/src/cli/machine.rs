@@ -35,7 +35,7 @@ impl MachineArgs {
             bar.set_position((share * BAR_STEPS as f64) as u64);
         };
         let usual = Machine::default();
-        let threads = self.threads.map_or(usual.resources.threads, NonZero::get);
+        let threads = super::threads::count(self.threads);
         let scratch = self.scratch.clone().unwrap_or(usual.scratch);
         let resources = Resources { threads, memory_bytes: self.memory.0 };
         work(&Machine { resources, scratch, progress: &progress }).map_err(|error| {

@@ -1,6 +1,6 @@
 //! `assay result` and `assay reference`. Neither needs a grid.
 
-use std::{num::NonZero, path::PathBuf, thread};
+use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::numeric_params;
@@ -156,7 +156,7 @@ impl Reference {
         let mut files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let pipes =
             if self.repeats.allow_repeats { PipeWatch::default() } else { PipeWatch::over(&mut files) };
-        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let threads = super::threads::count(self.threads);
         let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
         ensure!(machine.memory_bytes >= Resources::THREAD_BYTES_MIN, "--memory must be at least 64MB");

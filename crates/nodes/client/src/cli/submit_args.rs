@@ -1,6 +1,6 @@
 //! The options that `job submit` shares with the other commands that read an input.
 
-use std::{num::NonZero, thread};
+use std::num::NonZero;
 
 use assay_api::Submission;
 use assay_dataflow::JobId;
@@ -25,7 +25,7 @@ pub struct ReadArgs {
 
 impl ReadArgs {
     pub fn options(&self) -> ReadOptions {
-        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let threads = super::threads::count(self.threads);
         ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
     }
 }
