@@ -144,16 +144,6 @@ fn withheld_seals_stop_job_in_passes() {
 }
 
 #[test]
-fn second_restore_revives_tokens() {
-    expect_failure("second-restore-revives-tokens", "works again");
-}
-
-#[test]
-fn sheet_drops_stated_offset() {
-    expect_failure("sheet-drops-stated-offset", "is dropped");
-}
-
-#[test]
 fn fetch_gives_up_at_cold_start() {
     expect_failure("fetch-gives-up-at-cold-start", "gave up");
 }
