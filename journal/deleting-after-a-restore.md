@@ -20,5 +20,5 @@ Our first draft had only the finalization record, which a job that failed with i
 
 ## Limits
 
-- One such mark cannot stop an erasure if the ledger needs nothing at all of the job, because it says the same when that dataset is deleted. So a failed job's dataset is lost if its reopened upload expires, or fails without keeping its input, before the absent coordinator returns.
+- Before format 6, one such mark [cannot stop an erasure](bugs/expired-upload-erases-dataset.md) if the ledger needs nothing at all of the job.
 - A notary that missed the first ending has no name to go by, and deletes its own copies. The others keep theirs.

@@ -20,7 +20,7 @@ The scratch began as an eighth of the disk. `earlier-upload-stalls-jobs --fits` 
 ## When do bytes fit?
 
 A bound for each notary, with copies placed by an adversary, lets five equal notaries with a quorum of three use 60% of their disks. A bound by the smallest disk lets one full disk close the grid, which it never did before.
-So the ledger assumes what rendezvous hashing does: stores fill evenly, others stand in for a full one, and a save fails when fewer than a quorum have room. The scratch is the slack for uneven hashing.
+So the ledger assumes what rendezvous hashing does: stores fill evenly, others stand in for a full one, and a save fails when fewer than a quorum have room. The scratch is the slack for uneven hashing. That was wrong for sites and for few parts: see [real-room.md](real-room.md).
 
 ## How does a shard get its grant?
 
@@ -55,6 +55,5 @@ A job that could give back its partial result, and go on later, would never need
 
 ## What is left
 
-- The door has no queue. Small jobs can keep a large one waiting for as long as they keep coming.
-- A job that waits for another fails at once if that one's result takes the room. Its submitter might have deleted that result a second later.
+- A job that waits for another fails at once if that one's result takes the room. [The queue's entry](door-queue.md) says why.
 - Tallies and piece tables are granted by a formula. Those of lies, and of a second round of tallies, come out of the scratch.

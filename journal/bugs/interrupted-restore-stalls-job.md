@@ -3,5 +3,6 @@
 - **Found by** an independent check of restores and upgrades.
 - **How it showed:** Ctrl-C left 92 MB in `notary/restoring`. A job was granted that room, and stood still.
 - **Cause:** Only the next restore deletes the draft, and the notary measures it as its own room.
-- **Fix:** **Open.** None has been built. A node should delete the draft when it starts.
-- **Test:** [`interrupted-restore-stalls-job`](../../tests/known-bugs/interrupted-restore-stalls-job), which is expected to fail.
+- **Fix:** A notary that starts deletes the drafts. Its measure now lists the folders that count as room, where it listed those that do not, so a damaged store in `incoming` is left out too. See [the rule](../real-room.md).
+- **Test:** `a_notary_that_starts_deletes_the_drafts_of_an_interrupted_restore`.
+- **Cost:** None known.

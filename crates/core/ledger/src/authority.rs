@@ -34,6 +34,7 @@ impl Ledger {
                 upload.owner == submitter && terms.datasets.iter().all(owns_dataset)
             }
             Action::DeleteDataset(name) => owns_dataset(name),
+            Action::NoteCopied(upload, names) => owns_job(*upload) && names.iter().all(owns_dataset),
             Action::Extend(extension) => owns_job(extension.upload),
             Action::Submit(submission) => owns_job(submission.job),
             Action::AnnounceSource { upload: id, .. }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
 use crate::{
     Command, Ledger, Outcome,
+    copied_inputs::CopiedInputs,
     dataset::{Contents, Dataset, DatasetId},
     load::Load,
     room::{Footprint, HeldForBackup, Placements, Queue},
@@ -76,6 +77,7 @@ pub(crate) struct AddedIn6 {
     pub queue: Queue,
     /// The jobs with no result whose kept input has been deleted, for as long as their ids are remembered.
     pub deleted_inputs: OrdSet<JobId>,
+    pub copied_inputs: CopiedInputs,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

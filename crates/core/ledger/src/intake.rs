@@ -148,6 +148,7 @@ impl Ledger {
         let Some(upload) = self.upload(id).cloned() else { return Outcome::Stale };
         self.added.queue.leave(&upload);
         self.keys.remove(&(upload.owner, upload.key));
+        self.release_copied(id);
         self.take_back_claim(id);
         self.release(DatasetId::Input(id));
         self.jobs.remove(&id);

@@ -17,6 +17,12 @@ impl Ledger {
         self.assert_jobs_have_their_datasets();
         self.assert_datasets_have_their_jobs();
         self.assert_keys_name_their_jobs();
+        assert!(
+            self.added
+                .copied_inputs
+                .keys()
+                .all(|&id| self.upload(id).is_some() || self.running.contains(&id))
+        );
         assert!(self.backup.is_some() || self.added.held.is_empty());
         assert!(
             self.added

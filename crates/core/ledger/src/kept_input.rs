@@ -143,6 +143,7 @@ impl Ledger {
     pub(crate) fn unpinned_inputs(&self) -> impl Iterator<Item = JobId> {
         let mut unpinned = BTreeSet::from_iter(self.kept_inputs().map(|kept| kept.job));
         self.pins().for_each(|(pinned, _)| _ = unpinned.remove(&pinned));
+        self.added.copied_inputs.values().flatten().for_each(|copied| _ = unpinned.remove(copied));
         unpinned.into_iter()
     }
 

@@ -17,6 +17,7 @@ mod clock;
 mod cold_start;
 mod command;
 mod conviction;
+mod copied_inputs;
 mod credit;
 mod dataset;
 mod deletion;
@@ -352,7 +353,7 @@ impl Ledger {
             return;
         }
         let has_failed = job.phase == Phase::Failed;
-        self.datasets.remove(DatasetId::Result(id));
+        let outputs = self.datasets.remove(DatasetId::Result(id)).expect("a running job has its dataset");
         if let Some(Ending::Finalized { listing, .. }) = job.ending {
             let result = Dataset {
                 bytes: job.result_bytes,
@@ -363,7 +364,9 @@ impl Ledger {
             self.datasets.insert(DatasetId::Result(id), result);
         }
         self.job_mut(id).dataset = self.release_input(id, has_failed && has_lacked_room);
+        self.keep_within(id, written.with(outputs.grant, u64::max));
         self.release_rest(id, written);
+        self.release_copied(id);
         if has_failed {
             self.add_tombstone(id);
         }

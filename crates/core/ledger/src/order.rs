@@ -104,6 +104,8 @@ pub enum Action {
     Begin(Box<Upload>, Terms),
     /// Frees a kept input.
     DeleteDataset(DatasetName),
+    /// Notes the kept inputs that an upload has copies of, so that they do not expire before its job has ended.
+    NoteCopied(JobId, Vec<DatasetName>),
 }
 
 impl Action {
@@ -344,7 +346,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
-            Action::DeleteForgotten(_) => None,
+            Action::DeleteForgotten(_) | Action::NoteCopied(..) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
@@ -402,6 +404,7 @@ impl Ledger {
                 return self.announce_source(upload, index, list);
             }
             Action::KeepUpload(id) => return self.keep_input(id),
+            Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),

@@ -45,7 +45,16 @@ impl Ledger {
             && !self.tombstones.has_id(id)
     }
 
+    /// Whether only the id is left of this job or upload, which nobody has deleted. Notaries spare what another history made of it.
+    pub fn has_lapsed(&self, id: JobId) -> bool {
+        self.format() >= 6 && self.undeleted.contains(&id)
+    }
+
     pub(crate) fn delete_forgotten(&mut self, id: JobId) -> Outcome {
+        if self.has_lapsed(id) {
+            self.undeleted.remove(&id);
+            return Outcome::Done;
+        }
         if !self.is_unknown(id) {
             return Outcome::Stale;
         }

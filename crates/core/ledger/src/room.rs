@@ -113,6 +113,17 @@ impl Ledger {
         grants
     }
 
+    /// A job's end passes no door, so what it keeps must fit what it was `granted`. A result's allowance for whole blocks is a worst
+    /// case, while each of its files has asked for its own.
+    pub(crate) fn keep_within(&mut self, job: JobId, granted: Footprint) {
+        let left = granted.bytes().saturating_sub(self.grant_of(DatasetId::Input(job)).bytes());
+        if self.format() >= 6 && self.datasets.get(DatasetId::Result(job)).is_some() {
+            self.datasets.update(DatasetId::Result(job), |result| {
+                result.grant.other = result.grant.other.min(left.max(result.bytes));
+            });
+        }
+    }
+
     /// All the room that cannot be granted now.
     fn taken(&self) -> Footprint {
         self.datasets.total().grant.with(self.added.held.total(), u64::saturating_add)

@@ -43,6 +43,9 @@ pub struct UploadRoom {
     /// The datasets that the job reads, besides what is uploaded.
     #[schema(value_type = Vec<String>)]
     pub datasets: Vec<DatasetName>,
+    /// The datasets that are read back and uploaded again. They do not expire until a period after the job's end.
+    #[schema(value_type = Vec<String>)]
+    pub copied_datasets: Vec<DatasetName>,
     /// Whether the input is to stay as a dataset when the job ends.
     pub keep_input: bool,
     /// About how much will be uploaded. That much is granted at once, and any more part by part.

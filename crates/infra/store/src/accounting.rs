@@ -4,8 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
+use futures::future::join_all;
 
-use crate::{Error, Kind, Store, peer::OWN_SITE};
+use crate::{
+    Error, Kind, Store,
+    holdings::{HoldingsQuery, ListScope},
+    peer::OWN_SITE,
+};
 
 impl Store {
     /// The notary with the lowest id at this one's site.
@@ -27,8 +32,17 @@ impl Store {
         self.collections.load(Relaxed)
     }
 
-    /// Whether a notary is silent whose share has not yet passed to the others.
-    pub fn awaits_a_notary(&self) -> bool {
-        self.peers.iter().any(|peer| peer.is_silent() && !peer.presence.is_written_off())
+    /// Whether a notary does not answer whose share has not yet passed to the others.
+    pub async fn awaits_a_notary(&self) -> bool {
+        let query = HoldingsQuery { jobs: Vec::new(), scope: ListScope::Input };
+        let query = &query;
+        let peers = self.peers.iter().filter(|peer| !peer.presence.is_written_off());
+        let are_away = peers.map(|peer| async move {
+            tokio::select! {
+                answer = peer.holdings(query, &[]) => answer.is_err(),
+                () = peer.presence.until_silent() => true,
+            }
+        });
+        join_all(are_away).await.contains(&true)
     }
 }

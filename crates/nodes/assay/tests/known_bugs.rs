@@ -197,3 +197,23 @@ fn a_running_worker_that_cannot_save_its_count_frees_the_disk() {
 fn no_damaged_ledger_is_saved_as_a_backup() {
     play("backup-saves-damaged-ledger", None);
 }
+
+#[test]
+fn unequal_sites_leave_less_room() {
+    play("room-follows-the-disks --sites", None);
+}
+
+#[test]
+fn a_dead_notarys_disk_does_not_limit_a_bucket() {
+    play("room-follows-the-disks --bucket", None);
+}
+
+#[test]
+fn garbage_that_a_backup_spares_is_not_granted_again() {
+    play("room-follows-the-disks --spared", None);
+}
+
+#[test]
+fn a_dataset_that_is_larger_than_a_disk_is_read_while_a_notary_is_down() {
+    play("room-follows-the-disks --dataset", None);
+}

@@ -10,10 +10,7 @@ mod script;
 #[path = "support/skip.rs"]
 mod skip;
 
-use std::{
-    env,
-    io::{self, Write},
-};
+use std::io::{self, Write};
 
 /// A job that crawls, and never quite stops, could keep its script for a quarter of an hour.
 const SECONDS_MAX: &str = "360";
@@ -43,14 +40,6 @@ fn expect_failure(name: &str, symptom: &str) {
         panic!("{name} did not end as expected ({}):\n{said}\n{errors}", played.status)
     };
     say(&format!("{outcome} {name}: {verdict}"));
-}
-
-/// The same for a script that upgrades a grid of 0.4.0.
-fn expect_failure_after_upgrade(name: &str, symptom: &str) {
-    match env::var_os("ASSAY_OLD") {
-        Some(_) => expect_failure(name, symptom),
-        None => say(&format!("NOT RUN {name}: set ASSAY_OLD to the program of 0.4.0")),
-    }
 }
 
 /// Not `eprintln!`, whose output the test harness hides when a test passes.
@@ -99,43 +88,8 @@ fn growth_keeps_dataset_copies() {
 }
 
 #[test]
-fn two_sites_grant_too_much() {
-    expect_failure("two-sites-grant-too-much", "within its claim");
-}
-
-#[test]
-fn few_parts_grant_too_much() {
-    expect_failure("few-parts-grant-too-much", "within its claim");
-}
-
-#[test]
-fn interrupted_restore_stalls_job() {
-    expect_failure("interrupted-restore-stalls-job", "waits for room");
-}
-
-#[test]
-fn open_backup_grants_held_room() {
-    expect_failure("open-backup-grants-held-room", "stands still");
-}
-
-#[test]
-fn dead_disk_limits_bucket() {
-    expect_failure("dead-disk-limits-bucket", "is limited by");
-}
-
-#[test]
 fn fetched_pieces_outlive_job() {
     expect_failure("fetched-pieces-outlive-job", "still has");
-}
-
-#[test]
-fn upgraded_upload_deadlocks_job() {
-    expect_failure_after_upgrade("upgraded-upload-deadlocks-job", "waits for a disk");
-}
-
-#[test]
-fn upgraded_job_fails_for_filled_disk() {
-    expect_failure_after_upgrade("upgraded-job-fails-for-filled-disk", "filled the disk");
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl Client {
         check_size(&draft, planner.cutting_for_declared(&draft, &declared, 1), input_bytes, fleet)?;
         let fingerprint = Hash::of_value("assay sources", &sources);
         let room = UploadRoom {
+            copied_datasets: Vec::new(),
             keep_input: room.keep_input,
             input_bytes,
             result_bytes: room.result_bytes,

@@ -177,6 +177,7 @@ impl Client {
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
+            copied_datasets: request.input.datasets().map(|it| it.dataset.id).collect(),
             keep_input: request.room.keep_input,
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,

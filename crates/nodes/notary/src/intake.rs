@@ -95,8 +95,8 @@ impl Notary {
             self.store.input_shortfall(job, &names.into_iter().collect()).await?;
         // A dataset had its copies when it was acknowledged. Nobody has granted the room for more, while a notary that has some is away.
         if !too_few.is_empty()
-            && self.store.awaits_a_notary()
             && matches!(self.open_upload(job).await, Err(Error::Phase { .. }))
+            && self.store.awaits_a_notary().await
         {
             self.check_has_input(job).await?;
             too_few.clear();

@@ -322,3 +322,67 @@ fn only_a_deletion_tells_the_notaries_to_erase_a_failed_jobs_dataset() {
         );
     }
 }
+
+#[test]
+fn a_dataset_that_a_job_has_copied_expires_a_whole_period_after_that_job() {
+    let mut grid = Grid::new();
+    let kept_after = |grid: &mut Grid, seconds: u64| {
+        for elapsed in [0, seconds].map(std::time::Duration::from_secs) {
+            grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed });
+        }
+        grid.reload();
+        grid.ledger.kept_inputs().count() == 1
+    };
+    grid.order(Action::SetRetention { seconds: Some(100), delete_older: false });
+    grid.begin(1, Terms { keeps_input: true, ..given(1, 1) });
+    grid.submit(1, &[piece(1, MB)]);
+    grid.stop(1);
+    grid.open(2);
+    grid.order(Action::NoteCopied(JobId(2), vec![grid.ledger.job(JobId(1)).unwrap().dataset.unwrap()]));
+    grid.submit(2, &[piece(2, MB)]);
+    assert!(kept_after(&mut grid, 500));
+    grid.stop(2);
+    assert!(kept_after(&mut grid, 99) && !kept_after(&mut grid, 1));
+}
+
+#[test]
+fn an_operator_can_delete_what_notaries_spare_of_an_upload_that_has_expired() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    for _ in 0..2 {
+        grid.apply(Command::Tick {
+            from: grid.ledger.clock(),
+            elapsed: std::time::Duration::from_secs(8 * DAY),
+        });
+    }
+    assert_eq!(
+        (grid.ledger.uploads().count(), grid.ledger.fate(JobId(1))),
+        (0, assay_protocol::Fate::NoResult)
+    );
+    grid.order(Action::DeleteForgotten(JobId(1)));
+    assert_eq!(grid.ledger.fate(JobId(1)), assay_protocol::Fate::Deleted);
+}
+
+#[test]
+fn a_job_keeps_no_more_room_than_it_was_granted() {
+    let overdrawn_in = |format| {
+        let mut grid = Grid::in_format(format);
+        grid.measure(DISK_BYTES);
+        grid.pipeline.stages[0].tasks = 10_000;
+        grid.pipeline.stages[0].extras = vec![Extra::File("{}".into())];
+        grid.acknowledge(1, 0, 0);
+        assert!(grid.grow(1, 40));
+        let (granted, plan) = (grid.ledger.room().granted_bytes, grid.ledger.fate(JobId(1)));
+        let assay_protocol::Fate::Awaited(plan) = plan else { panic!() };
+        let record = assay_protocol::Finalization {
+            job: JobId(1),
+            plan,
+            root: plan,
+            listing: piece(8, 1),
+            bytes: granted - 5 * MB,
+        };
+        assert_eq!(grid.apply(Command::FinalizeAgain { record: record.into(), at: 0 }), Outcome::Done);
+        grid.ledger.room().kept_bytes > granted
+    };
+    assert_eq!([5, 6].map(overdrawn_in), [true, false]);
+}

@@ -49,6 +49,7 @@ pub async fn open(
     let version = earlier.unwrap_or(&draft).program.version;
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
+    let copied = room.copied_datasets.clone();
     let terms = terms(&submitter, &draft, room, shared.catalog.as_ref())?;
     let fingerprint = match (&terms.datasets[..], terms.keeps_input) {
         ([], false) => fingerprint,
@@ -72,6 +73,16 @@ pub async fn open(
     let Outcome::Opened(id) = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await? else {
         return Err(try_again());
     };
+    if !copied.is_empty() && submitter.ledger.format() >= 6 {
+        // With the same tag, it would be taken for a copy of the first order.
+        let untagged = Submitter {
+            tag: None,
+            ledger: submitter.ledger.clone(),
+            name: submitter.name.clone(),
+            ..submitter
+        };
+        untagged.order(&shared, Action::NoteCopied(id, copied)).await?;
+    }
     let (draft, submitted_input, early) = if id == fresh {
         (draft, None, None)
     } else {
@@ -98,7 +109,7 @@ pub async fn open(
 fn terms(
     submitter: &Submitter,
     draft: &Pipeline,
-    UploadRoom { datasets, keep_input, input_bytes, result_bytes }: UploadRoom,
+    UploadRoom { datasets, keep_input, input_bytes, result_bytes, .. }: UploadRoom,
     catalog: &dyn Catalog,
 ) -> Result<Terms, Problem> {
     datasets::check_readable(submitter, &datasets, &draft.program, catalog)?;
@@ -190,7 +201,8 @@ pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<Jo
             Cause::Forbidden.because(format!("the grid has forgotten whose {id} was; ask its operator"))
         );
     }
-    let is_forgotten = submitter.is_operator && submitter.ledger.is_unknown(id);
+    let is_forgotten =
+        submitter.is_operator && (submitter.ledger.is_unknown(id) || submitter.ledger.has_lapsed(id));
     submitter
         .order(&shared, if is_forgotten { Action::DeleteForgotten(id) } else { Action::Abandon(id) })
         .await?;
