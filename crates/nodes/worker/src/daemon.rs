@@ -307,7 +307,9 @@ impl Daemon {
         self.info.ask_through(None);
         let closed = worker.close().await;
         self.usage.add(closed.traffic_bytes.saturating_sub(std::mem::take(&mut self.counted_bytes)), today());
-        self.settle_data_count();
+        if !self.folder.has_gone() {
+            self.settle_data_count();
+        }
         if !self.is_stopping() && (outcome.is_ok() || self.options.keep_running) {
             closed.kernels.await;
         }
@@ -491,6 +493,13 @@ impl Daemon {
         }
         if self.folder.has_flag(FlagFile::Stop) || self.folder.has_flag(FlagFile::Leave) {
             self.stop_requests = self.stop_requests.max(1);
+        }
+        // Its pause and its limits went with the folder, and no command can reach it.
+        if self.stop_requests < 2 && self.folder.has_gone() {
+            tracing::warn!(
+                "the worker's folder has been moved or deleted. Start it again, with its new --dir"
+            );
+            self.stop_requests = 2;
         }
         if self.is_stopping() && !self.memory_limit.begin_leaving() {
             tracing::info!("stopping; interrupt again to stop at once");

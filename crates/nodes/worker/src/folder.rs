@@ -159,6 +159,11 @@ impl WorkerFolder {
         Ok(self.0.join("lock").exists() && self.lock()?.is_none())
     }
 
+    /// Whether a folder that was locked has been moved or deleted since.
+    pub fn has_gone(&self) -> bool {
+        ["lock", "invitation"].iter().all(|name| matches!(self.0.join(name).try_exists(), Ok(false)))
+    }
+
     pub fn key(&self) -> io::Result<SecretKey> {
         key_at(&self.0.join("key"))
     }
