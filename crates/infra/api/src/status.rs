@@ -202,6 +202,9 @@ pub struct Activity {
     /// What it waits for, if it has outgrown the room that it claimed.
     #[serde(default)]
     pub waits_for_room: Option<crate::RoomWait>,
+    /// A bug makes the scheduler fail at this job, so it is left alone for some minutes.
+    #[serde(default)]
+    pub set_aside: bool,
 }
 
 /// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
@@ -246,6 +249,13 @@ impl Activity {
                 "The job was submitted with {program}, and no {role} online has that version. It waits for one, and \
                  will not fail. Start one from a release that has it, or cancel the job and submit it again."
             ));
+        }
+        if self.set_aside {
+            warnings.push(
+                "The job is set aside, because a bug in assay makes the scheduler fail at it. Nothing of it is lost. \
+                 `assay job explain` says when it is tried again."
+                    .into(),
+            );
         }
         if self.waits_for_turn {
             warnings.push(

@@ -86,6 +86,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
             outage.is_from_notary && outage.error.kind == assay_protocol::FailureKind::OutOfMemory
         }),
         waits_for_room: room_wait(job, shared),
+        set_aside: soft.outage.as_ref().is_some_and(|outage| outage.is_schedulers_bug()),
         stored_bytes: shared.replica.peek(|ledger| ledger.charged_bytes(job)),
         expires_at: shared
             .replica
