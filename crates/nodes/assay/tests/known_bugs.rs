@@ -217,3 +217,13 @@ fn garbage_that_a_backup_spares_is_not_granted_again() {
 fn a_dataset_that_is_larger_than_a_disk_is_read_while_a_notary_is_down() {
     play("room-follows-the-disks --dataset", None);
 }
+
+#[test]
+fn a_worker_whose_folder_is_moved_stops_and_keeps_its_pause() {
+    play("moved-folder-unpauses-worker", None);
+}
+
+#[test]
+fn a_small_twin_of_the_20_tb_job_goes_on_when_waiting_reducers_have_filled_the_disks() {
+    play("small-twin-of-20-tb", None);
+}
