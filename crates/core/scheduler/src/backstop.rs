@@ -34,6 +34,7 @@ use crate::{
         RESCUES_ONE_IN,
     },
     policy::{audits, needs, outsized, passes, retry},
+    standstill,
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
 };
@@ -140,6 +141,7 @@ pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureK
 pub(crate) fn is_rescuer(state: &State, attempt: &AttemptState) -> bool {
     let rescues = &state.stage(attempt.job, attempt.task.stage).waits.rescues;
     rescues.get(&attempt.task.index).is_some_and(|rescue| rescue.attempts.contains(&attempt.id))
+        || standstill::is_helper(state, attempt)
 }
 
 /// Lets time pass for a job, and takes the steps that are due. No time passes while it has no worker or no notary.

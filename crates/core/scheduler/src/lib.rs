@@ -21,8 +21,8 @@
 //! - `state` holds the facts, and keeps its own indexes true.
 //! - `params` holds every number that could be tuned.
 //!
-//! `backstop` guards against all of these being fooled. It gives every wait a deadline that no worker can move, and is
-//! all that has to be right for a job to end.
+//! Two modules guard against all of these being wrong or fooled. `standstill` notices within minutes that a whole job has stopped, and
+//! makes it move. `backstop` gives each task a far longer deadline that no worker can move, which bounds a job that only crawls.
 //!
 //! `activity`, `workload`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
 
@@ -36,6 +36,7 @@ mod interface;
 mod meter;
 mod params;
 mod policy;
+mod standstill;
 mod state;
 mod step;
 mod stopwatch;
@@ -55,6 +56,7 @@ pub use forecast::{Busy, Forecast, Resource};
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
 pub use params::ACTIVE_JOBS_MAX;
 use rand::{SeedableRng, rngs::StdRng};
+pub use standstill::note::Standstill;
 use state::State;
 pub use state::{Awaited, WaitReason};
 pub use stopwatch::{Lap, Laps};
@@ -90,6 +92,7 @@ impl Scheduler {
         jobs.into_iter().for_each(|job| state.open_job(job));
         step::passes::resume(state, ledger);
         backstop::resume(state, ledger);
+        standstill::note::resume(state, ledger);
     }
 
     /// Replaces a scheduler that has panicked, within its term. The new one is [`without_jobs`](Self::without_jobs), and takes over as
@@ -147,7 +150,7 @@ impl Scheduler {
         self.state.check_invariants();
     }
 
-    /// How many attempts the backstop has added since the last call, because nothing else had ended a wait in time.
+    /// How many attempts the backstop and the rule of progress have added since the last call, because nothing else had ended a wait in time.
     pub fn take_rescues(&mut self) -> u32 {
         std::mem::take(&mut self.state.rescues)
     }

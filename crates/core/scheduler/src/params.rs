@@ -79,6 +79,31 @@ pub const ALLOWANCE_TASK_RATE: u64 = 1000;
 /// A stage has one rescue at a time for this many accounts. Jobs share them.
 pub const RESCUES_ONE_IN: u32 = 16;
 
+// A job that has stopped moving (`standstill`).
+
+/// No job stands still sooner than this. It is twice a lease, and twice the longest back-off.
+pub const PATIENCE_MIN: Duration = seconds(60);
+/// A job's patience allows for one task's part of the input to come over a home line, or over a slow one for up to three minutes. The rates
+/// are in bytes a second.
+pub const PATIENCE_HOME_RATE: u64 = 4_000_000;
+pub const PATIENCE_SLOW_RATE: u64 = 100_000;
+pub const PATIENCE_SLOW_MAX: Duration = seconds(180);
+/// A worker that holds up a job can feign false alarms, so they double its patience only so often.
+pub const PATIENCE_DOUBLINGS_MAX: u32 = 3;
+/// A job moves while notaries receive so many bytes a second of it. A volunteer may offer no less than 12,500.
+pub const MOVING_RATE_MIN: f64 = 4000.0;
+/// How often the notaries' reads are looked at.
+pub const WATCH_PERIOD: Duration = seconds(2);
+/// A job has one helper for each `RESCUES_ONE_IN` accounts, or this many, as far as there are notaries for them.
+pub const HELPERS_MIN: usize = 3;
+pub const HELPERS_PER_NOTARY: usize = 2;
+/// A worker that is given a task during an alarm has this long before it gets a helper.
+pub const HEAD_START: Duration = seconds(10);
+/// The first step may leave out this many accounts, however small the job or the fleet.
+pub const LEFT_OUT_PER_STEP_MIN: usize = 2;
+/// An account is left out for so many times the job's patience.
+pub const LEFT_OUT_PATIENCES: u32 = 20;
+
 // What a leader notes for its successor (`step::handover`).
 
 /// Waits are noted whenever the term has grown by a quarter, within these bounds.

@@ -19,6 +19,7 @@ mod ranking;
 mod read_order;
 mod runner;
 mod skew;
+mod standstill;
 mod submitters;
 mod takeover;
 mod task_room;
@@ -51,6 +52,7 @@ pub(crate) use self::{
     quarantine::Quarantine,
     read_order::is_ordered_read,
     runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
+    standstill::{Alarm, Step, Watch, WatchedRead},
     submitters::Submitters,
     takeover::Takeover,
     task_room::TaskRoom,

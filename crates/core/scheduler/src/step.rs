@@ -19,7 +19,7 @@ use assay_protocol::ToRunner;
 use rand::Rng;
 
 use crate::throughput::timing;
-use crate::{ProposalId, backstop, policy::admit, state::State};
+use crate::{ProposalId, backstop, policy::admit, standstill, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.takeover.is_listening(state.now) {
@@ -35,6 +35,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         state.cores = state.fleet.cores();
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        state.active_jobs(ledger).into_iter().for_each(|job| standstill::tick(state, ledger, job));
         if let Some(jobs) = admit::awaited_in_vain(state, ledger) {
             state.propose_once(ProposalId::Unrunnable, Command::Unrunnable(jobs));
         }

@@ -17,10 +17,13 @@ struct Options {
     /// How many to try. A single trial is printed in full
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Adds a job whose second stage feeds a shuffle, and at times a PC that moves no pieces
+    #[arg(long)]
+    harsher: bool,
 }
 
 fn main() -> ExitCode {
-    let Options { first, seeds } = Options::parse();
+    let Options { first, seeds, harsher } = Options::parse();
     let untried = Mutex::new(first..first + seeds);
     let next = || untried.lock().unwrap().next();
     let counts = Mutex::new(BTreeMap::<String, usize>::new());
@@ -30,6 +33,7 @@ fn main() -> ExitCode {
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     let trial = Trial::of_seed(seed);
+                    let trial = if harsher { trial.harsher() } else { trial };
                     if seeds == 1 {
                         println!("{trial:?}");
                     }

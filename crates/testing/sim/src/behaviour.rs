@@ -65,6 +65,8 @@ pub enum Behaviour {
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
+    /// Keeps its session, and can connect to no other worker and no notary, as behind a firewall that lets only that through.
+    MovesNoPieces,
     /// Says that anybody can reach it, and lets no worker connect. A notary may do so too.
     FeignsOpenNat,
     /// Sends a notary a reducer's table in this many seconds, but hangs up before its last bytes, every time.
@@ -170,7 +172,7 @@ impl Sim {
     pub(crate) fn pace(&self, transfer: &SimTransfer) -> f64 {
         let (holder, reader) = (&self.nodes[transfer.holder], &self.nodes[transfer.reader]);
         let sends = match holder.behaviour {
-            Behaviour::Withholds => 0.0,
+            Behaviour::Withholds | Behaviour::MovesNoPieces => 0.0,
             Behaviour::StopsShort if !reader.is_notary && transfer.task.stage == 1 => {
                 transfer.left.saturating_sub(transfer.last_piece_bytes() / 50) as f64
             }
@@ -203,6 +205,7 @@ impl Sim {
         };
         match reader.behaviour {
             Behaviour::ReadsSlowly(rate) => sends.min(rate),
+            Behaviour::MovesNoPieces => 0.0,
             _ => sends.min(self.adversary.pace(transfer, reader.is_notary)),
         }
     }

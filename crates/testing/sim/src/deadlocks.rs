@@ -12,7 +12,7 @@ use std::time::Duration;
 use assay_dataflow::{JobId, ResultSize};
 use assay_ledger::Terms;
 
-pub use self::generate::{logging_pipeline, writing_pipeline};
+pub use self::generate::{later_shuffle_pipeline, logging_pipeline, writing_pipeline};
 use crate::{
     Behaviour, JobModel, MachineModel, NodeIndex, Sim, Timing,
     door::{Applicant, Denial},
@@ -52,6 +52,8 @@ pub enum Event {
     WriteOff(NodeIndex),
     /// A runner comes back.
     Restart(NodeIndex),
+    /// A worker keeps its session, and moves no more pieces.
+    Firewall(NodeIndex),
     /// The leader dies.
     FailOver,
 }
@@ -127,6 +129,7 @@ impl Run {
             Event::Kill { who, loses_disk } => grid.kill(who, loses_disk),
             Event::WriteOff(notary) => grid.write_off(notary),
             Event::Restart(who) => grid.restart(who),
+            Event::Firewall(who) => grid.set_behaviour(who, Behaviour::MovesNoPieces),
             Event::FailOver => grid.fail_over(),
         }
     }

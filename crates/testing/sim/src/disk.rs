@@ -1,21 +1,24 @@
 //! What a runner keeps, within its limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Holding, PieceRange};
+use assay_protocol::{AttemptId, Holding, PieceRange};
 
 use crate::reader::PieceName;
 
 type OutputKey = (JobId, TaskId);
 
 /// Outputs and the inputs of running attempts must fit. The inputs of ended attempts stay only
-/// while there is room.
+/// while there is room. An output that an attempt reads where it lies keeps its room until that ends, even once it is discarded.
 #[derive(Default)]
 pub(crate) struct SimDisk {
     outputs: BTreeMap<OutputKey, (Root, PieceRange, u64)>,
     kept_inputs: BTreeMap<OutputKey, (Vec<Option<PieceName>>, u64)>,
+    readers: BTreeMap<OutputKey, BTreeSet<AttemptId>>,
+    /// The readers and the size of each discarded output that is still open.
+    still_open: Vec<(BTreeSet<AttemptId>, u64)>,
     claimed_bytes: u64,
     kept_bytes: u64,
 }
@@ -66,7 +69,23 @@ impl SimDisk {
     }
 
     pub fn discard(&mut self, key: OutputKey) {
-        self.claimed_bytes -= self.outputs.remove(&key).map_or(0, |(.., bytes)| bytes);
+        let bytes = self.outputs.remove(&key).map_or(0, |(.., bytes)| bytes);
+        match self.readers.remove(&key) {
+            Some(readers) => self.still_open.push((readers, bytes)),
+            None => self.claimed_bytes -= bytes,
+        }
+    }
+
+    pub fn open(&mut self, key: OutputKey, reader: AttemptId) {
+        self.readers.entry(key).or_default().insert(reader);
+    }
+
+    /// Closes all the outputs that an attempt has opened.
+    pub fn close(&mut self, reader: AttemptId) {
+        let is_last = |readers: &mut BTreeSet<_>| readers.remove(&reader) && readers.is_empty();
+        self.readers.retain(|_, readers| !is_last(readers));
+        let closed = self.still_open.extract_if(.., |(readers, _)| is_last(readers));
+        self.claimed_bytes -= closed.map(|(_, bytes)| bytes).sum::<u64>();
     }
 
     /// Keeps the pieces that were fetched for a task. Their bytes must have just been released.

@@ -158,6 +158,9 @@ impl Sim {
 
     pub(crate) fn can_connect(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
         let (one, other) = (&self.nodes[reader], &self.nodes[holder]);
+        if [one, other].iter().any(|it| it.behaviour == crate::Behaviour::MovesNoPieces) {
+            return false;
+        }
         let is_shut = other.behaviour == crate::Behaviour::FeignsOpenNat
             || one.is_behind_carrier && other.is_behind_carrier;
         if one.is_notary != other.is_notary {

@@ -186,6 +186,7 @@ impl Sim {
         let node = &mut self.nodes[who];
         let Some(SimAttempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
         node.disk.release(fetch.claimed_bytes);
+        node.disk.close(id);
         if assignment.kind.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
             let pieces = fetch.inputs.iter().map(|input| input.here).chain(fetch.kept).collect();
             node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
@@ -263,9 +264,13 @@ impl Sim {
         let (at, data) = (source.index - fetch.first, &self.jobs[&assignment.job]);
         let (input, piece) = (fetch.inputs[at as usize], fetch.piece(at, source.root, assignment, data));
         let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
-        let is_at_hand =
-            input.here == Some(piece.name) || piece.bytes == 0 || self.has_output(who, who, id, &piece);
+        let is_own = self.has_output(who, who, id, &piece);
+        let is_at_hand = input.here == Some(piece.name) || piece.bytes == 0 || is_own;
         let holders = if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source) };
+        if let Some(stage) = fetch.stage.filter(|_| is_own && assignment.kind.runs_kernel()) {
+            let output = (assignment.job, TaskId::new(stage, source.index));
+            self.nodes[who].disk.open(output, id);
+        }
 
         let SimAttempt { fetch, reporter, .. } =
             self.nodes[who].attempts.get_mut(&id).expect("it is running");

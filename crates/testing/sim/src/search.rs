@@ -13,7 +13,10 @@ use assay_protocol::Reach;
 use assay_scheduler::{GridSize, allowance};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::{Behaviour, JobModel, MachineModel, Sim, Timing, profile::tidewater_job, strategy::Strategy};
+use crate::{
+    Behaviour, JobModel, MachineModel, Sim, Timing, deadlocks::later_shuffle_pipeline,
+    profile::tidewater_job, strategy::Strategy,
+};
 
 /// So many of the worst trials are kept, to be changed.
 const POPULATION: usize = 8;
@@ -36,12 +39,30 @@ pub enum Scenario {
     Computing,
     /// No two honest workers can connect to each other.
     Unreachable,
+    /// The shuffle is twice as large as the disks, so it runs in passes.
+    Passes,
+    /// Two honest PCs of eight keep their sessions, and move no pieces once half of the mappers have run.
+    Firewalled,
+    /// Three PCs cannot connect to each other, and their shuffle is far larger than the input by which passing through is capped.
+    Sweep,
+    /// The second stage feeds the shuffle, on tight disks, and a worker has left before.
+    LaterShuffle,
 }
 
 impl Scenario {
     /// Every scenario.
-    pub const ALL: [Self; 6] =
-        [Self::Small, Self::Uneven, Self::Audited, Self::SlowLines, Self::Computing, Self::Unreachable];
+    pub const ALL: [Self; 10] = [
+        Self::Small,
+        Self::Uneven,
+        Self::Audited,
+        Self::SlowLines,
+        Self::Computing,
+        Self::Unreachable,
+        Self::Passes,
+        Self::Firewalled,
+        Self::Sweep,
+        Self::LaterShuffle,
+    ];
 
     /// How many honest workers there are, what each is like, and the job.
     fn parts(self) -> (u32, MachineModel, JobModel) {
@@ -56,6 +77,20 @@ impl Scenario {
                 let job = tidewater_job(1e7, 20, 20, 20).with_tasks_of(60, 0..3);
                 (20, home, JobModel { has_user_seals: true, ..job })
             }
+            Self::Passes => {
+                (8, MachineModel { disk_bytes: 4_000_000, ..home }, tidewater_job(1e8, 40, 60, 60))
+            }
+            Self::Firewalled => (8, home, tidewater_job(2e8, 32, 32, 32)),
+            Self::Sweep => {
+                let mut job = tidewater_job(1e6, 12, 12, 12);
+                job.stages[0].forward_bytes = 240_000_000;
+                (3, MachineModel { reach: Reach::Hard, ..home }, job)
+            }
+            Self::LaterShuffle => (
+                8,
+                MachineModel { disk_bytes: 12_000_000, ..home },
+                later_shuffle_pipeline(20_000_000, 4).with_proof_method(audited),
+            ),
             Self::Unreachable => {
                 (5, MachineModel { reach: Reach::Hard, ..home }, tidewater_job(1e7, 6, 4, 12))
             }
@@ -95,11 +130,19 @@ impl Trial {
         let (workers, machine, model) = self.scenario.parts();
         let mut grid = Sim::new(self.seed, Timing { tick: Duration::from_millis(200), ..Timing::default() });
         (0..NOTARIES).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
-        (0..workers).for_each(|_| _ = grid.add_worker(machine, Behaviour::Honest));
+        let honest: Vec<_> = (0..workers).map(|_| grid.add_worker(machine, Behaviour::Honest)).collect();
         grid.add_adversary(&self.strategy, machine);
         grid.step();
+        if self.scenario == Scenario::LaterShuffle {
+            grid.rejoin(honest[0]);
+        }
         let (job, began, bound) = (grid.submit(model), grid.now(), self.bound());
         while grid.job(job).ending.is_none() && grid.now() < began + bound {
+            let is_half_mapped =
+                2 * grid.job(job).counts(0).committed >= grid.job(job).pipeline.stage(0).tasks;
+            if self.scenario == Scenario::Firewalled && is_half_mapped {
+                honest[..2].iter().for_each(|&who| grid.set_behaviour(who, Behaviour::MovesNoPieces));
+            }
             grid.play(job);
             grid.step();
         }

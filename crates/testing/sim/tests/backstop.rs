@@ -104,7 +104,8 @@ fn a_short_search_finds_no_strategy_that_holds_a_job_past_its_bound() {
 #[test]
 fn the_backstop_serves_a_job_that_is_not_admitted() {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    // With room for its outputs, the notaries would soon run all of the first job.
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 1000, ..MachineModel::NOTARY }));
     (0..4).for_each(|_| _ = grid.add_worker(MachineModel::HOME.with_links_times(1e-4), Behaviour::Honest));
     grid.step();
     grid.submit(tidewater_job(1e7, 256, 4, 4));

@@ -10,6 +10,7 @@ use crate::{
     Outage, ProposalId, backstop,
     params::{SAMPLES_TRUSTED, STALE_ANSWERS_FORGIVEN},
     policy::{claims, estimate, redo, retry},
+    standstill,
     state::{AttemptState, Excuse, SlotPool, State},
     step::{
         attempts,
@@ -53,6 +54,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).has_outgrown_scratch = false;
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
+            ledger.running_job(job).into_iter().for_each(|job| standstill::note_outcome(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| laps::note_outcome(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -146,6 +148,11 @@ pub(super) fn gave_up(
     let were_others_in_the_way = retry::are_others_in_the_way(state, &state.attempts[&id]);
     let lacked_room = state.attempts[&id].lacks_room
         || matches!(error.kind, FailureKind::DiskFull | FailureKind::OutputTooLarge);
+    // The alarm may be false, so a helper's full disk evicts nothing yet.
+    if standstill::is_helper(state, &state.attempts[&id]) {
+        standstill::note_failure(state, id, error.kind, lacked_room);
+        return state.end_attempt(id);
+    }
     let full_disk = ledger
         .running_job(job)
         .filter(|job| lacked_room && !(is_outage && job.waits_for_room()))

@@ -125,6 +125,7 @@ pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) 
     let mappers = state.stage(job.id, mappers).summary;
     match job.task(id) {
         _ if !passes::is_due(state, job, id) || lacks_input_from_a_pass(state, job, id, kind) => false,
+        _ if state.jobs[&job.id].watch.holds_readers && !mappers.all_available => false,
         task if task.status == OutputStatus::Uncommitted && kind == AttemptKind::Produce => {
             mappers.is_worth_reading
         }

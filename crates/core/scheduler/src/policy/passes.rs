@@ -79,6 +79,13 @@ fn plan(state: &State, job: &Job, mappers: u8, width: f64) -> Option<PieceRange>
     Some(next).filter(|&next| next != state.stage(job.id, mappers).pass.reducers)
 }
 
+/// A pass of half the present one's width, if that has anything on the disks and can be halved.
+pub(crate) fn half(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> {
+    let stage = state.stage(job.id, mappers);
+    let width = stage.pass.reducers.among(reducer_count(job, mappers)).len();
+    (width > 1 && stage.available > 0).then(|| plan(state, job, mappers, width.div_ceil(2) as f64))?
+}
+
 /// Whether a reducer may yet need its pieces, or the tasks that read it alone may yet need its output's room.
 fn is_unfinished(state: &State, job: &Job, mappers: u8, index: u32) -> bool {
     let id = TaskId::new(job.pipeline.shuffled_to(mappers).expect("it feeds a shuffle"), index);

@@ -21,7 +21,9 @@ pub(crate) fn sits_passes_out(state: &State, job: &Job, worker: &RunnerState) ->
 
 /// Whether a runner gets the task only if there is nobody else. Neither its slots nor its disk are worth waiting for.
 pub(crate) fn has_failed(state: &State, job: &Job, id: TaskId, runner: &RunnerState) -> bool {
-    state.task(job.id, id).avoided.contains(&runner.principal()) || sits_passes_out(state, job, runner)
+    state.task(job.id, id).avoided.contains(&runner.principal())
+        || sits_passes_out(state, job, runner)
+        || runner.account.is_some_and(|account| state.jobs[&job.id].watch.is_left_out(account, state.now))
 }
 
 /// Whether a task could go to this worker next, disk aside. A copy never goes to the holder whom it is to relieve.

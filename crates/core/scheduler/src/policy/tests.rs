@@ -16,7 +16,7 @@ mod prefetch;
 mod probation;
 mod redo;
 mod retry;
-
+mod standstill;
 mod sybils;
 mod takeover;
 

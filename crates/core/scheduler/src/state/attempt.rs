@@ -25,6 +25,8 @@ pub(crate) struct AttemptState {
     pub recomputed: u64,
     /// The same for the stage that it reads.
     pub producers_recomputed: u32,
+    /// Its outcome would count as its job moving (`standstill`).
+    pub is_new_work: bool,
     pub started: Duration,
     /// For an audit: the seconds of its job's computing that were ahead of it on its worker. A late audit gets no rival, and
     /// goes to a notary, so it is allowed for them.

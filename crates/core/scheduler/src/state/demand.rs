@@ -231,6 +231,11 @@ impl ReadProgress {
         self.missing.sources().map(|source| self.first + source)
     }
 
+    /// The share of a task's output that it has yet to get.
+    pub fn missing_share(&self, index: u32) -> f64 {
+        f64::from(self.missing.share(index - self.first)) * self.weight as f64 / WHOLE_OUTPUT as f64
+    }
+
     pub fn add_to(&self, demand: &mut Demand) {
         demand.readers += u32::from(self.runs_kernel);
         demand.credible_readers += u32::from(self.runs_kernel && self.is_credible);

@@ -9,7 +9,7 @@ use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
     Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Passing, Place, Principal, SlotPool,
-    Waits,
+    Waits, Watch,
     read_order::{ReadOrder, is_ordered_read},
     skew::Skew,
 };
@@ -57,6 +57,7 @@ pub(crate) struct JobState {
     pub outage_claims: BTreeMap<AccountId, Duration>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
+    pub watch: Watch,
     pub forecaster: Forecaster,
     /// For how long notaries have computed for it.
     pub notary_cpu: Duration,
@@ -274,6 +275,7 @@ impl JobState {
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,
+            watch: Watch::default(),
             forecaster: Forecaster::default(),
             notary_cpu: Duration::ZERO,
         }

@@ -78,6 +78,10 @@ impl Waits {
         self.by_task.get(&index).map(|wait| wait.awaited)
     }
 
+    pub fn tasks(&self) -> impl Iterator<Item = u32> {
+        self.by_task.keys().copied()
+    }
+
     /// Records what a task is now awaited for. It has one deadline for its answer, and one for all that follows.
     pub fn set(&mut self, index: u32, awaited: Option<Awaited>, now: Duration) {
         if let (Some(wait), Some(awaited)) = (self.by_task.get_mut(&index), awaited)

@@ -17,6 +17,7 @@ use crate::{
         placement::{self, Placement, Share},
         seals, shares, sources,
     },
+    standstill,
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
 };
 
@@ -163,6 +164,7 @@ pub(crate) fn begin(
         root: if kind == AttemptKind::Seal { job.sealed_root(task) } else { job.task(task).root() },
         recomputed: job.progress.recomputed,
         producers_recomputed: claims::producers_recomputed(job, task),
+        is_new_work: standstill::is_new_work(state, job, task, kind),
         started: state.now,
         ahead_s: if kind == AttemptKind::Audit { estimate::queued_compute_s(state, job, on) } else { 0.0 },
         fetched: None,

@@ -141,7 +141,7 @@ pub(crate) fn make_room(state: &mut State, ledger: &Ledger, runner: NodeId, writ
 }
 
 /// Ends a job's attempts on one runner, and has that delete all that it holds for the job.
-fn evict(state: &mut State, runner: NodeId, job: JobId) {
+pub(crate) fn evict(state: &mut State, runner: NodeId, job: JobId) {
     let mut lost = Vec::new();
     for id in state.attempts_of(runner) {
         if state.attempts[&id].job == job {

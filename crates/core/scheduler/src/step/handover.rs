@@ -12,6 +12,7 @@ use crate::{
     params::{
         NOTE_PERIOD_MAX, NOTE_PERIOD_MIN, NOTE_PERIOD_PER_ACCOUNT, NOTED_WAITS_MAX, UNNOTED_ACCOUNTS_ONE_IN,
     },
+    standstill,
     state::State,
 };
 
@@ -35,6 +36,7 @@ fn note_waits(state: &mut State, ledger: &Ledger) {
     let mut waits = backstop::notes(state);
     waits.sort_by_key(|wait| (wait.rescue.is_none(), wait.left));
     waits.truncate(NOTED_WAITS_MAX);
+    waits.extend(standstill::note::notes(state));
     if waits != *ledger.handover().waits {
         state.propose_once(ProposalId::Waits, Command::HandOver(HandoverNote::Waits(waits)));
     }

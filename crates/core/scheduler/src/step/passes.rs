@@ -45,7 +45,7 @@ pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
 }
 
 /// Has all that was kept for the last pass deleted, and the mappers run for these `reducers` as if for the first time.
-pub(super) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRange) {
+pub(crate) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRange) {
     let readers = job.pipeline.consumers(TaskId::new(mappers, 0));
     let writers = job.pipeline.producers(readers.clone().next().expect("a stage has a task"));
     for id in writers.clone() {

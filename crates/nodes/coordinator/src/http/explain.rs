@@ -3,7 +3,10 @@
 //! The reasons mirror the ledger's rule for finalizing: every result file proven and stored, and no audit or
 //! dispute open. They are made from counts alone, so no tally can find its way into one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use assay_api::{Explanation, HeldBack, Limit, RemainingRisk, StageActivity, StageTaint, Taint};
 use assay_commitment::NodeId;
@@ -12,7 +15,8 @@ use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
 use assay_scheduler::{
-    ACTIVE_JOBS_MAX, Awaited, JobActivity, LongestWait, Outage, WaitReason, jobs_to_wait_for, waits_for_turn,
+    ACTIVE_JOBS_MAX, Awaited, JobActivity, LongestWait, Outage, Standstill, WaitReason, jobs_to_wait_for,
+    waits_for_turn,
 };
 
 use super::report;
@@ -90,6 +94,7 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
         let workers: Vec<_> = wait.workers.iter().take(WORKERS_NAMED_MAX).map(name).collect();
         reasons.push(name_wait(wait, &job.pipeline.stage(wait.task.stage).name, &workers));
     }
+    reasons.splice(..0, Standstill::of(ledger, job.id).map(name_standstill));
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage, view.jobs[&job.id].uploads_in_the_way_bytes));
     }
@@ -128,6 +133,16 @@ fn name_wait(wait: &LongestWait, stage: &str, workers: &[String]) -> String {
     let rescue =
         if wait.is_rescued { " That is past its deadline, so it is being run elsewhere too." } else { "" };
     format!("The longest wait is that of {stage} task {}: {waited}, for {awaited}.{rescue}", wait.task.index)
+}
+
+fn name_standstill(Standstill { since, steps }: Standstill) -> String {
+    let tried = [
+        "Notaries now run the tasks that it waits for, and PCs that send them nothing are left out.",
+        "Tasks that wait for their inputs give up their room, if others need it.",
+        "If the notaries have no room either, its shuffle is cut into narrower passes.",
+    ];
+    let since = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(since));
+    format!("The job has not moved by itself since {since}. {}", tried[..steps as usize].join(" "))
 }
 
 fn name_cut_off(notary: &str) -> String {
@@ -205,7 +220,7 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
             bytes.div_ceil(1_000_000)
         )
     });
-    let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
+    let lasted = humantime::format_duration(Duration::from_secs(outage.latest.saturating_sub(outage.since)));
     format!(
         "The job is waiting for {awaited}, and has retried for {lasted}. {outlook}. \
          A {runner} says: {}.{remedy}",

@@ -61,6 +61,19 @@ impl Trial {
         events.sort_by_key(|&(at, _)| at);
         Self { seed, notaries, workers, events }
     }
+
+    /// The same trial with one more job, whose second stage feeds a shuffle. In half of them a worker stops moving pieces.
+    pub fn harsher(mut self) -> Self {
+        let rng = &mut StdRng::seed_from_u64(!self.seed);
+        let model = later_shuffle_pipeline(rng.random_range(1..50) * MB, rng.random_range(4..=12));
+        let terms = terms(rng, &model);
+        self.events.push((rng.random_range(0..30), Event::Job(model, terms)));
+        if rng.random() {
+            self.events.push((rng.random_range(0..60), Event::Firewall(self.notaries.len() + 1)));
+        }
+        self.events.sort_by_key(|&(at, _)| at);
+        self
+    }
 }
 
 /// Half of the claims are right. The others are too low, or are guesses that may be far off either way.
@@ -117,6 +130,21 @@ pub fn logging_pipeline(input_bytes: u64, result_bytes: u64) -> JobModel {
         stage("write", 8, Edge::FanOut, Some(("out/{}", result_bytes))),
     ];
     JobModel { stages, ..writing_pipeline(input_bytes, result_bytes) }
+}
+
+/// A user's pipeline whose second stage feeds a shuffle. Each of the first two writes as much as it reads.
+pub fn later_shuffle_pipeline(input_bytes: u64, reducers: u32) -> JobModel {
+    let mapping = |name| StageModel {
+        forward_bytes: input_bytes,
+        run_cpu_s: 24.0,
+        ..stage(name, 24, Edge::FanIn, None)
+    };
+    let stages = vec![
+        mapping("filter"),
+        mapping("split"),
+        stage("merge", reducers, Edge::AllToAll, Some(("out/{}", MB))),
+    ];
+    JobModel { parts: 24, stages, ..writing_pipeline(input_bytes, MB) }
 }
 
 fn stage(name: &'static str, tasks: u32, edge: Edge, files: Option<(&str, u64)>) -> StageModel {

@@ -6,7 +6,7 @@ use super::*;
 #[test]
 fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
     let (mut grid, _) = grid(5, Behaviour::Honest);
-    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
+    let job = grid.submit(tidewater_job(2e7, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
     let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(1, 0)).auditors.clone();
     grid.run_until(HOUR, |grid| !auditors(grid).is_empty());
     let drawn = auditors(&grid);

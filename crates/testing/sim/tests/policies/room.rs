@@ -105,7 +105,9 @@ fn reducers_that_wait_for_a_mapper_keep_no_other_job_from_a_slot() {
         grid.kill(holder, true);
         grid.run_for(5 * MINUTE);
         let jobs: Vec<_> = (0..jobs).map(|_| grid.submit_as(submitter, job(1e7, 4, 4))).collect();
-        finish_all(&mut grid, &jobs);
+        let submitted = grid.now();
+        jobs.into_iter().for_each(|job| finish(&mut grid, job));
+        assert!(grid.now() - submitted < MINUTE, "it may have taken the backstop");
         assert_eq!(grid.activity().jobs[&stuck].stages[0].held, 2);
     }
 }
