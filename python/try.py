@@ -127,7 +127,7 @@ with tempfile.TemporaryDirectory() as name:
     [dataset] = grid.datasets()
     assert dataset.id == kept.dataset.id == again.dataset.id and dataset.bytes > 0
     dataset.delete()
-    assert grid.datasets() == []
+    assert grid.datasets() == [] and kept.dataset is None
 
     max((folder / "marsh" / "graph").iterdir()).unlink()
     raises(assay.Error, lambda: marsh.export("kmers", folder / "kmers.tsv"))

@@ -103,8 +103,9 @@ class Job(Searchable):
     @property
     def dataset(self) -> Dataset | None:
         """The job's input, if the grid keeps it."""
-        id = self.status().get("dataset")
-        return None if id is None else Dataset(self.grid, id)
+        status = self.status()
+        id = status.get("dataset")
+        return None if id is None or status.get("dataset_deleted") else Dataset(self.grid, id)
 
     def wait(self, timeout=None, progress=True):
         """Waits until the job is finalized, and returns it. An outage of the grid is waited out.

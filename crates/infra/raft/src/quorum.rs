@@ -236,7 +236,9 @@ impl Election {
         if reports.iter().any(|report| report.force.is_some_and(|force| force == Force::naming(reports))) {
             return Self::forced(reports);
         }
-        needs_no_force(reports).then(|| Self::ordinary(reports))?
+        // After a whole restore, the newest log may be on the replacement of a voter. No disk has anything that new voters could lose.
+        let elect = if intact(reports).is_empty() { Self::forced } else { Self::ordinary };
+        needs_no_force(reports).then(|| elect(reports))?
     }
 
     /// The voter with the newest log, among the voters of the newest log.
@@ -277,7 +279,7 @@ impl Election {
 pub struct RecoveryQuorum {
     /// The member with the newest log, which is to campaign.
     pub candidate: MemberId,
-    /// The voters that it must first write into its log. Only a forced recovery sets any.
+    /// The voters that it must first write into its log. Only a forced recovery or a whole restore sets any.
     pub new_voters: Option<MemberSet>,
     /// The term of the election. It is above every term that these members have seen.
     pub term: u64,

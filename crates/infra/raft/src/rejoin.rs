@@ -184,7 +184,7 @@ impl<M: StateMachine> RaftNode<M> {
 
     /// Moves to `term`, and appends new voters to our own log as if a leader of that term had sent them.
     async fn impose(&self, voters: MemberSet, term: u64) {
-        tracing::warn!(?voters, "the forced recovery replaces the voters");
+        tracing::warn!(?voters, "the recovery replaces the voters");
         let Ok(last) = self.raft.with_raft_state(|state| state.log_ids.last().copied()).await else { return };
         let entry = Entry {
             log_id: LogId::new_term_index(term, last.map_or(0, |last| last.index + 1)),

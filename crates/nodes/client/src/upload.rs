@@ -135,6 +135,7 @@ pub(crate) struct Uploader {
     job: JobId,
     /// Whether the program takes its records in any order, so that an import can be divided.
     is_divisible: bool,
+    is_phred_64: bool,
     notaries: NotaryPool,
     pub progress: ProgressBar,
     pub saved: SavedParts,
@@ -153,6 +154,8 @@ impl Uploader {
             client: client.clone(),
             job: upload.id,
             is_divisible: upload.draft.program.name == assay_tidewater::NAME,
+            is_phred_64: assay_tidewater::Params::from_json(&upload.draft.program.params)
+                .is_ok_and(|params| params.quality_offset == Some(64)),
             notaries,
             progress: progress.clone(),
             saved,

@@ -105,10 +105,10 @@ async fn answer(
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
         (Requester::Notary(_), Ask::RevokedTokens) => {
-            let revoked = |ledger: &Replicated| {
-                ledger.members().tokens().iter().filter(|(_, it)| it.revoked).map(|(&id, _)| id).collect()
-            };
-            Reply::RevokedTokens(replica.read(revoked).await?)
+            match replica.read(|ledger| crate::rotation::void_tokens(shared, ledger)).await? {
+                Ok(tokens) => Reply::RevokedTokens(tokens),
+                Err(problem) => Reply::Unavailable(problem.message),
+            }
         }
         (Requester::Notary(_), Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.

@@ -59,8 +59,8 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::dashboard::record_timelines;
 use self::published::PublishedResults;
+pub(crate) use self::{auth::root_id, dashboard::record_timelines};
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,

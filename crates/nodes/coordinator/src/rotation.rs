@@ -66,6 +66,15 @@ pub(crate) fn check_root_token(shared: &Shared, ledger: &Ledger) -> Result<(), P
     unless_retired(ledger, root_token_hash(&shared.config.root_token), "root token")
 }
 
+/// The tokens that are revoked, those that an earlier root token issued, and those root tokens.
+pub(crate) fn void_tokens(shared: &Shared, ledger: &Ledger) -> Result<Vec<Hash>, Problem> {
+    check_root_token(shared, ledger)?;
+    let root = crate::http::root_id(shared);
+    let void = ledger.members().tokens().iter().filter(|(_, token)| token.revoked || token.root != root);
+    let ids = std::collections::BTreeSet::from_iter(void.flat_map(|(&id, token)| [id, token.root]));
+    Ok(ids.into_iter().filter(|&id| id != root).collect())
+}
+
 /// With no majority, our own ledger may be older than the rotation. So this asks all who answer in time, and
 /// [`check_root_token`] then fails if any of them knows better.
 pub(crate) async fn ask_peers_about_root_token(shared: &Shared) {

@@ -21,7 +21,7 @@ use assay_store::{Bucket, Store};
 
 use crate::{
     host_settings::{HostSettings, SettingsFiles},
-    restore::{NOT_RESTORED, is_restores_own},
+    restore::{NOT_RESTORED, is_foreign, is_restores_own},
     store_watch::StoreWatch,
 };
 
@@ -375,6 +375,7 @@ fn add(
                 if !entry.as_encoded_bytes().contains(&b'#')
                     && entry != "lost+found"
                     && !is_restores_own(&entry)
+                    && !name.join(&entry).strip_prefix("notary").is_ok_and(is_foreign)
                 {
                     add(archive, &path.join(&entry), &name.join(&entry), watch)?;
                     watch.look();

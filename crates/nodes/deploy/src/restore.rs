@@ -17,7 +17,7 @@ use assay_coordinator::SavedLedger;
 use assay_https::OwnIncarnation;
 use assay_protocol::Incarnation;
 
-pub(crate) use self::place::is_restores_own;
+pub(crate) use self::place::{is_foreign, is_restores_own};
 use self::{
     place::NodeFolder,
     point::{Fit, RestorePoint},

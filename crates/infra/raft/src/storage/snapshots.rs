@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     ballast::{Ballast, is_disk_full},
-    blocking, damage, from_later_release, sync_dir,
+    blocking, damage, from_later_release, is_damage, sync_dir,
 };
 use crate::{
     recovery::History,
@@ -70,13 +70,25 @@ impl Snapshots {
         Ok(Some(Snapshot { meta, snapshot: file }))
     }
 
+    /// The same, but `None` if the disk has changed the file since it was written.
+    pub fn undamaged(&self) -> io::Result<Option<Snapshot>> {
+        let check = |mut current: Snapshot| verify(&mut current.snapshot).map(|_| current);
+        match self.current().and_then(|current| current.map(check).transpose()) {
+            Err(error) if is_damage(&error) => {
+                tracing::error!("the ledger's snapshot is damaged, and is written again; check the disk");
+                Ok(None)
+            }
+            checked => checked,
+        }
+    }
+
     /// Does nothing if the file is already as new: a slow build may finish after the leader has sent a later one.
     pub fn save<M: Serialize>(&self, meta: &SnapshotMeta, machine: &M, history: &History) -> io::Result<()> {
         let writable = self.writable.lock().unwrap();
         if !*writable {
             return Err(io::Error::other("the member has stopped"));
         }
-        if self.current()?.is_some_and(|current| current.meta.last_log_id >= meta.last_log_id) {
+        if self.undamaged()?.is_some_and(|current| current.meta.last_log_id >= meta.last_log_id) {
             // An earlier try may have failed at this last step.
             return sync_dir(&self.dir);
         }

@@ -141,9 +141,11 @@ async fn restored_after_a_change(
 
 #[tokio::test(start_paused = true)]
 async fn backups_from_before_a_minority_retired_restore_to_full_strength_by_themselves() {
-    for (founders, listed, sources) in
-        [(3, members([1, 2, 3]), [(0, 3), (1, 1), (2, 2)]), (5, members([0, 1, 2]), [(0, 0), (1, 1), (2, 2)])]
-    {
+    for (founders, listed, sources) in [
+        (3, members([1, 2, 3]), [(0, 3), (1, 1), (2, 2)]),
+        (3, members([1, 2, 3]), [(1, 1), (2, 2), (0, 3)]),
+        (5, members([0, 1, 2]), [(0, 0), (1, 1), (2, 2)]),
+    ] {
         assert_full_strength(&restored_after_a_change(founders, listed, sources).await, listed).await;
     }
 }
@@ -151,7 +153,6 @@ async fn backups_from_before_a_minority_retired_restore_to_full_strength_by_them
 #[tokio::test(start_paused = true)]
 async fn a_force_makes_the_listed_members_the_voters_if_the_old_ones_cannot_go_on() {
     for (listed, sources, retired) in [
-        (members([1, 2, 3]), [(1, 1), (2, 2), (0, 3)], vec![]),
         (members([2, 3, 4]), [(0, 3), (1, 4), (2, 2)], vec![0, 1]),
         (members([3, 4, 5]), [(0, 3), (1, 4), (2, 5)], vec![0, 1, 2]),
     ] {

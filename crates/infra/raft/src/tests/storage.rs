@@ -111,3 +111,38 @@ proptest! {
         prop_assert!(verify(&mut file).is_err() || hashed);
     }
 }
+
+/// Raises the term in a running member's snapshot, whose first byte says that there is one.
+fn damage_term(cluster: &Cluster, id: usize) {
+    let path = cluster.dir(id).join("snapshot");
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes[1..].iter_mut().find(|byte| **byte < 0x80).unwrap() = 0x7f;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_that_looks_newer_is_replaced_before_the_log_is_dropped() {
+    let cluster: Cluster = Cluster::ready(1).await;
+    cluster.at(0).propose(1).await.unwrap();
+    wait(20).await;
+    damage_term(&cluster, 0);
+    cluster.at(0).propose(2).await.unwrap();
+    wait(20).await;
+    cluster.stop([0]).await;
+    cluster.start([0]).await;
+    assert_eq!(cluster.at(cluster.settle([0]).await).read(values).await, Ok(vec![1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_snapshot_is_damaged_still_fills_an_empty_disk() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    let [leader, follower] = cluster.roles().await;
+    cluster.at(leader).propose(1).await.unwrap();
+    wait(60).await;
+    damage_term(&cluster, leader);
+    cluster.stop([follower]).await;
+    cluster.wipe(follower);
+    cluster.start([follower]).await;
+    cluster.settle(0..3).await;
+    assert_eq!(cluster.at(follower).read(values).await, Ok(vec![1]));
+}

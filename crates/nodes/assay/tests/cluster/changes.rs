@@ -313,6 +313,31 @@ fn a_new_root_token_voids_every_token_and_a_successor_inherits_its_jobs() {
 }
 
 #[test]
+fn a_new_root_token_ends_the_capabilities_that_earlier_tokens_got() {
+    let mut cluster = cluster("--workers 0 --notaries 1");
+    let get = |url: String, token: &str| {
+        block_on(async { reqwest::Client::new().get(url).bearer_auth(token).send().await })
+    };
+    let passes = [crate::storage::token(&cluster, "ada"), cluster.manifest().token.clone()].map(|token| {
+        let upload =
+            cluster.command(["job", "open", "--sources", "1"]).env("ASSAY_TOKEN", &token).succeed().unwrap();
+        let pass =
+            get(format!("{}/v1/uploads/{}/pass", cluster.manifest().api[0], upload.trim()), &token).unwrap();
+        let pass: assay_api::Admission = block_on(pass.json()).unwrap();
+        let part = assay_api::notary::part_path(
+            upload.trim().parse().unwrap(),
+            assay_commitment::PieceRef::of(b"a"),
+        );
+        (pass.notaries[0].clone() + &part, pass.capability)
+    });
+    let statuses =
+        || passes.clone().map(|(url, capability)| get(url, &capability).ok().map(|it| it.status().as_u16()));
+    assert_eq!(statuses(), [Some(404); 2]);
+    change(&mut cluster, GridChange::Rotate { secret: Secret::RootToken });
+    until("the notary to refuse them", TIMEOUT, || Ok((statuses() == [Some(401); 2]).then_some(()))).unwrap();
+}
+
+#[test]
 fn one_command_turns_away_all_whom_a_thief_invited_and_keeps_the_earlier_volunteers() {
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("100K", 8));
     let names = (0..300).map(|at| format!("thief-{at}"));

@@ -22,11 +22,19 @@ const KEPT_PREFIX: &str = assay_notary::Config::BEFORE_RESTORE;
 /// The notary's lock, which we hold.
 const LOCK: &str = "lock";
 const STORE: &str = "store";
+/// What a store has beside its jobs' folders. Format 3 kept the last.
+const STORE_FILES: [&str; 3] = [stamp::FILE_NAME, "MOVES", "RETENTION"];
 const INCOMING: &str = assay_notary::Config::INCOMING;
 
 /// Whether this names a restore's draft, or the files that one has replaced.
 pub(crate) fn is_restores_own(name: &OsStr) -> bool {
     name == DRAFT || name.as_encoded_bytes().starts_with(KEPT_PREFIX.as_bytes())
+}
+
+/// Whether this path in a notary's folder is of another's file. A store's disk may hold those, and they are neither saved nor restored.
+pub(crate) fn is_foreign(path: &Path) -> bool {
+    let name = path.strip_prefix(STORE).ok().and_then(|within| within.iter().next());
+    name.is_some_and(|name| !assay_store::is_job_folder(name) && !STORE_FILES.iter().any(|it| name == *it))
 }
 
 fn stays(name: &OsStr) -> bool {
@@ -84,7 +92,7 @@ impl NodeFolder {
 
     /// Where to unpack what is to have this `name` in the folder, if anywhere.
     pub fn draft_of(&self, name: &Path) -> Option<PathBuf> {
-        if name.iter().any(stays) {
+        if name.iter().any(stays) || is_foreign(name) {
             return None;
         }
         let elsewhere =
@@ -121,10 +129,7 @@ impl NodeFolder {
     pub fn replace(&self) -> io::Result<Vec<PathBuf>> {
         let mut kept = Vec::new();
         for (name, place) in &self.elsewhere {
-            // A store's disk may hold other files.
-            let is_ours = |entry: &OsStr| {
-                *name != STORE || assay_store::is_job_folder(entry) || entry == stamp::FILE_NAME
-            };
+            let is_ours = |entry: &OsStr| !is_foreign(&Path::new(name).join(entry));
             kept.extend(place.replace(&self.owner, is_ours)?);
         }
         kept.extend(self.main.replace(&self.owner, |_| true)?);
@@ -150,8 +155,7 @@ impl Place {
         for (from, to) in [(self.dir.as_path(), &kept), (self.draft.path(), &self.dir)] {
             for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
                 let name = entry.file_name();
-                let is_replaced = is_ours(&name) || self.draft.path().join(&name).exists();
-                if is_replaced && !stays(&name) && !is_elsewhere(&self.dir.join(&name)) {
+                if is_ours(&name) && !stays(&name) && !is_elsewhere(&self.dir.join(&name)) {
                     fs::rename(entry.path(), to.join(name))?;
                 }
             }

@@ -109,3 +109,24 @@ fn a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told() {
     start(&mut cluster, 2);
     cluster.await_trusted().unwrap();
 }
+
+#[test]
+fn other_files_on_a_stores_disk_are_neither_saved_nor_restored() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    stop(&mut cluster, 0);
+    let [ledger, notary] = ROLES.map(|role| cluster.node(&format!("{role}-0")).unwrap().dir.clone());
+    let dir = cluster.dir().to_owned();
+    let sh = |line| {
+        Command::new("sh").args(["-ec", line]).args([&ledger, &notary]).current_dir(&dir).succeed().unwrap()
+    };
+    sh(r#"mv "$1/store" disk; ln -s "$PWD/disk" "$1/store"; mkdir disk/lab; echo monday >disk/lab/notes"#);
+    sh(r#"ln -s "$0" coordinator; ln -s "$1" notary; tar -hcf cold.tar coordinator notary"#);
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+    back_up(&cluster, 1);
+    stop(&mut cluster, 0);
+    sh("echo tuesday >disk/lab/notes");
+    on_host(&cluster, 0, "restore --whole-grid cold.tar").unwrap();
+    assert_eq!(sh("cat disk/lab/notes"), "tuesday\n");
+    assert!(!sh("tar -tf host-0.tar").contains("notes"));
+}

@@ -64,3 +64,20 @@ fn a_source_or_a_close_that_does_not_fit_its_upload_is_refused_with_its_cause() 
     scene.run(&format!("assay job delete {id}"));
     refuses(format!("close {id}"), "was deleted");
 }
+
+#[test]
+fn a_client_of_release_0_5_0_adds_no_source_to_a_job_in_phred_64() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    for (offset, client, status) in
+        [(64, "assay/0.5.0", 409), (64, "assay/0.6.0", 200), (33, "assay/0.5.0", 200)]
+    {
+        let open = format!("job open --sources 1 --min-quality 20 --quality-offset {offset}");
+        let (id, manifest) = (cluster.command(open.split(' ')).succeed().unwrap(), cluster.manifest());
+        let request =
+            reqwest::Client::new().get(format!("{}/v1/uploads/{}/sources", manifest.api[0], id.trim()));
+        let reply = block_on(async {
+            request.bearer_auth(&manifest.token).header("user-agent", client).send().await
+        });
+        assert_eq!(reply.unwrap().status(), status, "{client} with {offset}");
+    }
+}
