@@ -14,7 +14,7 @@
 | [A job from before any measure waits](bugs/upgraded-job-fails-for-filled-disk.md) | Upgraded coordinators do not log its refusal. |
 | Sizes of 1 PiB and more are refused | They saturate. |
 
-The parts' squared sizes are in no snapshot. They are worked out when one is read, and the fuzzer checks that this agrees with the running sums.
+A dataset's squared part sizes are in no snapshot. They are worked out when one is read, and the fuzzer checks that this agrees with the running sums. Leaving them out of the new tables too [made replicas differ](bugs/restart-in-backup-splits-ledger.md).
 
 ## Overflows
 

@@ -48,9 +48,25 @@ const OBJECT_BYTES: u64 = 256;
 pub(crate) struct Footprint {
     input: u64,
     other: u64,
-    /// The [`unevenness`] of the input. No snapshot has it.
+    /// The [`unevenness`] of the input. It is stored only by way of [`whole`]. A dataset's is worked out again from its parts.
     #[serde(skip)]
     pub unevenness: u64,
+}
+
+/// How the tables of format 6 store a [`Footprint`].
+mod whole {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Footprint;
+
+    pub fn serialize<S: Serializer>(footprint: &Footprint, to: S) -> Result<S::Ok, S::Error> {
+        (footprint, footprint.unevenness).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Footprint, D::Error> {
+        let (footprint, unevenness) = Deserialize::deserialize(from)?;
+        Ok(Footprint { unevenness, ..footprint })
+    }
 }
 
 impl Footprint {

@@ -69,10 +69,10 @@ fn run(input: &[u8]) -> bool {
     }
     for format in OLDEST_WRITTEN_FORMAT..=FORMATS.newest {
         ledger.apply(activate(format), &mut Vec::new());
-        let snapshot = encode(&Snapshot(ledger));
+        let (room, snapshot) = (ledger.room(), encode(&Snapshot(ledger)));
         ledger = postcard::from_bytes::<Snapshot>(&snapshot).expect("a snapshot loads").0;
         ledger.assert_invariants();
-        assert!(encode(&Snapshot(ledger.clone())) == snapshot);
+        assert!(encode(&Snapshot(ledger.clone())) == snapshot && ledger.room() == room);
     }
     ending.is_some()
 }

@@ -10,6 +10,7 @@ use crate::{Ledger, dataset::DatasetId};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HeldForBackup {
     bytes_by_job: OrdMap<JobId, u64>,
+    #[serde(with = "super::whole")]
     total: Footprint,
 }
 

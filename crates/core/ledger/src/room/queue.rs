@@ -27,6 +27,7 @@ pub struct Waiter {
     owner: String,
     key: String,
     /// What it needs beyond its lasting grant.
+    #[serde(with = "super::whole")]
     wanted: Footprint,
     /// The ledger's clock when it last asked.
     asked: Duration,
@@ -83,12 +84,7 @@ impl Ledger {
     pub(super) fn queue_up(&mut self, upload: &Upload, wanted: Footprint) {
         if self.format() >= 6 {
             let (owner, key) = (upload.owner.clone(), upload.key.clone());
-            self.added.queue.join(Waiter {
-                owner,
-                key,
-                wanted: Footprint { unevenness: 0, ..wanted },
-                asked: self.clock(),
-            });
+            self.added.queue.join(Waiter { owner, key, wanted, asked: self.clock() });
         }
     }
 

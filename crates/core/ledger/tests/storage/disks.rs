@@ -7,7 +7,7 @@ use assay_protocol::{
 };
 
 use super::{
-    room::{MB, given},
+    room::{MB, begin_backup, given},
     *,
 };
 
@@ -111,4 +111,14 @@ fn notaries_that_disagree_about_copies_do_not_keep_changing_the_room() {
     };
     assert_eq!([round(), round()], [[true; 3], [false; 3]]);
     assert!(matches!(grid.begin(1, given(800, 0)), Outcome::Refused(Refusal::NoRoom { .. })));
+}
+
+#[test]
+fn a_large_part_that_a_backup_keeps_takes_the_same_room_after_a_restart() {
+    let (mut grid, disks) = (Grid::new(), Disks((0..3).map(|site| (800 * MB, site)).collect()));
+    (0..3).for_each(|at| _ = disks.report(&mut grid, at, disks.copies()));
+    grid.acknowledge(1, 300, 0);
+    begin_backup(&mut grid, 7);
+    grid.stop(1);
+    grid.reload();
 }

@@ -88,9 +88,11 @@ impl Grid {
 
     /// Goes on from a snapshot, as a coordinator that restarts does.
     fn reload(&mut self) {
+        let room = self.ledger.room();
         let snapshot = postcard::to_stdvec(&assay_ledger::Snapshot(self.ledger.clone())).unwrap();
         self.ledger = postcard::from_bytes::<assay_ledger::Snapshot>(&snapshot).unwrap().0;
         self.ledger.assert_invariants();
+        assert_eq!(self.ledger.room(), room);
     }
 
     fn apply(&mut self, command: Command) -> Outcome {

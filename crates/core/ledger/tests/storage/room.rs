@@ -264,7 +264,7 @@ fn no_job_is_acknowledged_on_a_claim_whose_room_has_gone() {
     assert!(matches!(grid.submit(1, &[part]), Outcome::Refused(Refusal::NoRoom { .. })));
 }
 
-fn begin_backup(grid: &mut Grid, id: u64) {
+pub fn begin_backup(grid: &mut Grid, id: u64) {
     let [ledgers_copied, ledgers_due, stores_due] = Default::default();
     let backup = assay_ledger::Backup { id, revision: 0, ledgers_copied, ledgers_due, stores_due };
     assert_eq!(grid.order(Action::BeginBackup(backup)), Outcome::Done);
