@@ -28,6 +28,7 @@ struct Disk {
     dir: PathBuf,
     /// What writers have been promised, and the file system may not show yet.
     claimed_bytes: AtomicU64,
+    refusals: AtomicU64,
     cache: Mutex<Option<Weak<dyn DiskCache>>>,
 }
 
@@ -48,6 +49,7 @@ impl DiskReserve {
         Self(Some(Arc::new(Disk {
             dir: dir.into(),
             claimed_bytes: AtomicU64::new(0),
+            refusals: AtomicU64::new(0),
             cache: Mutex::default(),
         })))
     }
@@ -61,11 +63,20 @@ impl DiskReserve {
 
     /// Sets room aside for a write. It fails just as a full disk does, if the write would reach into the reserve.
     pub fn claim(&self, bytes: u64) -> io::Result<DiskClaim> {
-        self.claim_spare(bytes).or_else(|full| {
+        let claimed = self.claim_spare(bytes).or_else(|full| {
             let cache = self.0.as_ref().and_then(|disk| disk.cache.lock().unwrap().as_ref()?.upgrade());
             cache.ok_or(full)?.give_way(&|| !self.has_room(bytes));
             self.claim_spare(bytes)
-        })
+        });
+        if let (Err(_), Some(disk)) = (&claimed, &self.0) {
+            disk.refusals.fetch_add(1, SeqCst);
+        }
+        claimed
+    }
+
+    /// How often a [`claim`](Self::claim) has failed so far. What takes time to give way watches this.
+    pub fn refusals(&self) -> u64 {
+        self.0.as_ref().map_or(0, |disk| disk.refusals.load(SeqCst))
     }
 
     /// Like [`claim`](Self::claim), but nothing is deleted to make the room.

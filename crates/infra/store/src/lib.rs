@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod absence;
 mod accounting;
 mod arriving;
 mod backup_needs;
@@ -27,6 +28,7 @@ mod bucket_owner;
 mod bucket_probe;
 mod bucket_replies;
 mod checklist;
+mod departures;
 mod error;
 mod excerpt;
 mod finalizations;
@@ -73,6 +75,7 @@ mod wire;
 
 pub use assay_protocol::Needed;
 pub use bucket::Bucket;
+pub use departures::OwnFile;
 pub use error::Error;
 pub use excerpt::Excerpt;
 pub use folders::is_job_folder;

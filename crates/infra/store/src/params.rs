@@ -51,9 +51,11 @@ pub(crate) const CHECKLIST_SAVE_EVERY: Duration = Duration::from_secs(5);
 /// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
 /// end.
 pub(crate) const COLLECT_EVERY: Duration = Duration::from_secs(15);
-/// How often surplus copies are shed. Hosts are added with a restart, so later rounds find only stand-ins' copies.
-pub(crate) const SHED_EVERY: Duration = Duration::from_secs(24 * 3600);
-pub(crate) const SHED_RETRY_AFTER: Duration = Duration::from_secs(600);
+/// How often a notary looks for surplus copies, while its disk has room.
+pub(crate) const SHED_EVERY: Duration = Duration::from_secs(30);
+/// While room is wanted, it pauses after each round for as long as that took, within these bounds.
+pub(crate) const SHED_REST_MIN: Duration = Duration::from_secs(1);
+pub(crate) const SHED_REST_MAX: Duration = Duration::from_secs(30);
 /// A write that was given up may still land. What lands later than this is freed at the notary's next start.
 pub(crate) const LANDS_WITHIN: Duration = Duration::from_secs(600);
 
@@ -98,4 +100,5 @@ const _: () = {
     assert!(HUNG_ALONE.as_millis() < HUNG.as_millis());
     // These are the bounds of a `clamp`, which would panic.
     assert!(SURVEY_REST_MIN.as_millis() <= SURVEY_REST_MAX.as_millis());
+    assert!(SHED_REST_MIN.as_millis() <= SHED_REST_MAX.as_millis());
 };

@@ -22,7 +22,7 @@ use assay_liveness::LEASE;
 use assay_protocol::Peer;
 use axum::{
     body::Body,
-    http::{Method, Request, header::CONTENT_LENGTH},
+    http::{Method, Request, StatusCode, header::CONTENT_LENGTH},
 };
 use futures::TryStreamExt;
 use tokio::{
@@ -37,7 +37,10 @@ use crate::{
     holdings::{self, Holdings, HoldingsQuery},
     params::{PING_EVERY, REDIAL_AFTER, SUSPECT_AFTER},
     presence::Presence,
-    wire::{FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision},
+    wire::{
+        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WITNESS,
+        WRITTEN_OFF, revision,
+    },
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -167,6 +170,26 @@ impl PeerStore {
     /// The size of its copy, if that is good and durable.
     pub async fn confirm(&self, key: Key) -> Result<u64, Error> {
         Ok(self.read(Method::HEAD, key, None).await?.0)
+    }
+
+    /// Like [`confirm`](Self::confirm), for a copy that it is not about to give up. Releases before 0.7.0 cannot say that, and refuse.
+    pub async fn witness(&self, key: Key) -> Result<u64, Error> {
+        let question = (key, self.own_revision.load(Relaxed));
+        Ok(self
+            .wait(self.client().call(&self.peer, WITNESS, &question, PONG_BYTES_MAX), &Notify::new())
+            .await?)
+    }
+
+    /// Its [digest](crate::departures::Departures::digest) of these jobs' departures.
+    pub async fn departures(&self, jobs: &[JobId]) -> Result<Option<u64>, Error> {
+        match self
+            .wait(self.client().call(&self.peer, DEPARTURES, &jobs, PONG_BYTES_MAX), &Notify::new())
+            .await
+        {
+            // Releases before 0.7.0 keep no count, and give up no input.
+            Err(assay_https::Error::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(Some(0)),
+            answer => Ok(answer?),
+        }
     }
 
     /// Its copies. It also says which of the `others` it has written off.

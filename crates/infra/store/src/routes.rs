@@ -10,7 +10,8 @@
 //! | `POST /store/jobs` | The jobs of which it has anything. |
 //! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
-//! | `POST /store/room` | How many bytes it could still write to its share. |
+//! | `POST /store/witness` | Like `HEAD`, but refused if this notary may be about to give that copy up. |
+//! | `POST /store/departures` | A number that changes whenever it gives up a copy of one of some jobs. |
 //! | `POST /store/ping` | A [`Pong`]. |
 //! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
 //! | `POST /store/reaches-bucket` | With a bucket, whether that [answers this notary promptly](crate::bucket_probe). |
@@ -40,8 +41,8 @@ use crate::{
     holdings::{self, HoldingsQuery},
     peer::PeerStore,
     wire::{
-        FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind, Pong, REVISION, SENDING,
-        WRITTEN_OFF, revision,
+        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind, Pong, REVISION,
+        SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -54,6 +55,8 @@ impl Store {
             .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
             .route(FINALIZED, post(finalized))
+            .route(WITNESS, post(witness))
+            .route(DEPARTURES, post(departures))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
             .with_state(self.clone());
@@ -156,6 +159,20 @@ async fn finalized(
     Postcard(job): Postcard<JobId>,
 ) -> Result<Postcard<bool>, Error> {
     Ok(Postcard(!store.volume.finalization_names(job).await?.is_empty()))
+}
+
+async fn witness(
+    State(store): State<Arc<Store>>,
+    Postcard((key, revision)): Postcard<(Key, u64)>,
+) -> Result<Postcard<u64>, Error> {
+    store.witness(key, revision).await.map(Postcard)
+}
+
+async fn departures(
+    State(store): State<Arc<Store>>,
+    Postcard(jobs): Postcard<Vec<JobId>>,
+) -> Postcard<Option<u64>> {
+    Postcard(store.volume.departures.digest(&jobs))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeSet,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use crate::{
-    Bucket, Error, Excerpt, Key, Kind, LedgerQueries, Object, Withdrawal,
+    Bucket, Error, Excerpt, Key, Kind, LedgerQueries, Object, OwnFile, Withdrawal,
     bucket_probe::BucketProbe,
     health::RepairState,
     incoming::Takers,
@@ -66,6 +66,7 @@ pub struct Store {
     pub(crate) revision: u64,
     pub(crate) takers: Takers,
     pub(crate) collection_wanted: Notify,
+    pub(crate) room_wanted: Notify,
     /// How many rounds of garbage collection have begun.
     pub(crate) collections: AtomicUsize,
     pub(crate) repair_state: Mutex<RepairState>,
@@ -168,6 +169,7 @@ impl Store {
             revision: 0,
             takers: Takers::default(),
             collection_wanted: Notify::new(),
+            room_wanted: Notify::new(),
             collections: AtomicUsize::new(0),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
@@ -361,8 +363,9 @@ impl Store {
     /// The path of this notary's own copy, for a caller that reads it directly. There may be no file there, since
     /// small objects are packed. The caller must check what it reads, and report a mismatch to
     /// [`Store::mark_corrupt`].
-    pub fn file(&self, key: Key) -> Option<PathBuf> {
-        self.volume.file(key).filter(|_| !self.volume.is_corrupt(key))
+    pub fn file(&self, key: Key) -> Option<OwnFile> {
+        let path = self.volume.file(key).filter(|_| !self.volume.is_corrupt(key))?;
+        self.volume.departures.hold(key, path)
     }
 
     /// Brings the next round of repair forward, as when something that should be here could not be found.
@@ -400,12 +403,10 @@ impl Store {
     ) -> Result<T, Error> {
         match self.offer_copies(key, excerpt, scope, &take).await {
             Err(Error::Missing(_) | Error::Corrupt(_))
-                if scope == ReadScope::Everywhere && !self.volume.is_on_disk() => {}
+                if scope == ReadScope::Everywhere && self.can_move(key.kind) => {}
             outcome => return outcome,
         }
-        // Another notary may be about to put it into the bucket, or may have just finished.
-        self.check_all_is_taken_in().await?;
-        self.offer_copies(key, excerpt, scope, &take).await
+        self.while_nothing_moves(&[key.job], Box::pin(self.offer_copies(key, excerpt, scope, &take))).await?
     }
 
     async fn offer_copies<T, F: Future<Output = Result<T, Error>>>(

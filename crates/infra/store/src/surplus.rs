@@ -1,44 +1,72 @@
-//! Giving up the copies of a result that have moved: to notaries that were added, or back from a stand-in to its owner.
+//! Giving up surplus copies of input and results: those that a notary took as a stand-in, or that now belong to added notaries.
 //!
-//! A notary gives a copy up only once each of the object's owners has read its own back. An owner gives up nothing, so two
-//! notaries that have the same settings cannot rely on each other's copy. Of two that do not, the one with the older waits.
+//! The ledger grants room for the owners' copies only, so any others take room that a job has been promised. A notary gives one up
+//! once each of the object's owners, as a *witness*, has read its own back. Notaries may disagree on who the owners are, so it is
+//! [departures](crate::departures) that keep two of them from relying on each other.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io, sync::Mutex};
 
-use assay_commitment::Hash;
+use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
-use futures::{FutureExt, StreamExt, future::join_all, stream};
-use tokio::time::sleep;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error, Key, Kind, LedgerQueries, Store,
+    Error, Key, Kind, LedgerQueries, Needed, Store,
     checklist::{Chore, Size},
     holdings::{HoldingsQuery, ListScope},
-    params::{SHED_EVERY, SHED_RETRY_AFTER},
+    pack::PACKED_BYTES_MAX,
+    params::{SHED_EVERY, SHED_REST_MAX, SHED_REST_MIN},
+    wire::OLD_SETTINGS,
 };
 
+/// Tables and tallies are small beside these, and go when their job ends.
+pub(crate) const SHED_KINDS: [Kind; 2] = [Kind::Input, Kind::Result];
 const CONFIRMATIONS_AT_ONCE: usize = 4;
+/// So many files are confirmed and then deleted. Room comes soon, and no witness's word is old when it is acted on.
+const FILES_AT_ONCE: usize = 64;
+/// Unless room is wanted, rounds take at most one part in this many of the time.
+const SHEDDING_ONE_IN: u32 = 20;
+
+/// What one round of shedding goes by.
+struct Round<'a> {
+    ledger: &'a dyn LedgerQueries,
+    placement: Hash,
+    /// The notaries that have failed as witnesses. They are asked first, so that the others read nothing in vain.
+    lacking: Mutex<BTreeSet<NodeId>>,
+}
 
 impl Store {
+    /// Says that the disk is short of room, so that surplus copies go now.
+    pub fn shed_soon(&self) {
+        self.room_wanted.notify_one();
+    }
+
     pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
+        let mut pause = SHED_EVERY;
         loop {
-            sleep(SHED_RETRY_AFTER).await;
+            let is_wanted = timeout(pause, self.room_wanted.notified()).await.is_ok();
             // A full disk may get the rest of its share only by this.
-            let is_full = self.repair_state.lock().unwrap().is_full;
-            if (is_full || self.health().is_complete()) && self.shed(ledger).await == Ok(true) {
-                sleep(SHED_EVERY).await;
+            let (began, is_full) = (Instant::now(), self.repair_state.lock().unwrap().is_full);
+            if (is_wanted || is_full || self.health().is_complete())
+                && let Err(error) = self.shed(ledger).await
+            {
+                tracing::debug!(%error, "surplus copies are left for later");
             }
+            pause = SHED_EVERY.max(began.elapsed() * SHEDDING_ONE_IN);
+            sleep(began.elapsed().clamp(SHED_REST_MIN, SHED_REST_MAX)).await;
         }
     }
 
-    /// Deletes this notary's copies of results that are not its share, and that all their owners have. Returns whether none
+    /// Deletes this notary's copies of input and results that are not its share, and that all their owners have. Returns whether none
     /// is left. A draining notary keeps everything. One job's trouble, such as no room to rewrite its pack, holds up no other.
     pub async fn shed(&self, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
-        let (mut is_done, placement) = (Ok(true), self.placement_digest());
-        if self.peers.len() >= self.copies(Kind::Result) && !self.draining.contains(&self.me) {
+        let round = Round { ledger, placement: self.placement_digest(), lacking: Mutex::default() };
+        let mut is_done = Ok(true);
+        if self.peers.len() >= self.copies(Kind::Input) && !self.draining.contains(&self.me) {
             for (job, needed) in ledger.jobs().await? {
-                if needed.listing().is_some() {
-                    let shed = self.shed_job(job, placement, ledger).await;
+                if needed != Needed::Nothing {
+                    let shed = self.shed_job(job, &round).await;
                     is_done = is_done.and_then(|so_far| Ok(so_far & shed?));
                 }
             }
@@ -46,50 +74,109 @@ impl Store {
         is_done
     }
 
-    async fn shed_job(&self, job: JobId, placement: Hash, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
-        let check = self.volume.checklist.begin(job, Chore::Shed, placement).await;
+    async fn shed_job(&self, job: JobId, round: &Round<'_>) -> Result<bool, Error> {
+        let check = self.volume.checklist.begin(job, Chore::Shed, (round.placement, SHED_KINDS)).await;
         if check.done().is_some() {
             return Ok(true);
         }
-        let mut surplus = self.volume.good_copies(job, Kind::Result).await?;
-        surplus.retain(|&key, _| !self.owns(key));
-        if surplus.is_empty() {
-            if placement == self.placement_digest() {
-                check.finish(Size::default());
+        let (mut found, mut deleted) = (0, 0);
+        for kind in SHED_KINDS.into_iter().filter(|&kind| self.peers.len() >= self.copies(kind)) {
+            let surplus = self.volume.good_copies(job, kind).await?.into_iter();
+            let (packed, files): (Vec<_>, Vec<_>) = surplus
+                .filter(|&(key, _)| !self.owns(key))
+                .partition(|&(_, bytes)| bytes <= PACKED_BYTES_MAX as u64);
+            found += packed.len() + files.len();
+            // The pack is rewritten, so it is done once, and when the files have made room.
+            for copies in files.chunks(FILES_AT_ONCE).chain([&packed[..]]) {
+                deleted += self.give_up(job, kind, copies, round).await?;
             }
-            return Ok(true);
         }
-        let count = surplus.len();
-        let confirm =
-            |(key, bytes)| self.is_with_owners(key, bytes).map(move |has_moved| has_moved.then_some(key));
-        let confirmed: Vec<_> =
-            stream::iter(surplus).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).collect().await;
-        let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
-
-        // The empty question is for the revision that comes with its answer.
-        let query = HoldingsQuery { jobs: Vec::new(), scope: ListScope::Results };
-        for answer in join_all(self.peers.iter().map(|peer| peer.holdings(&query, &[]))).await {
-            answer?;
+        if found == 0 && round.placement == self.placement_digest() {
+            check.finish(Size::default());
         }
-        // In this order: a backup that begins later saves the owners' copies.
-        if moved.is_empty() || self.peers.iter().any(|peer| peer.is_ahead()) || ledger.is_backing_up().await?
-        {
-            return Ok(false);
-        }
-        tracing::info!(%job, objects = moved.len(), "deleting copies that have moved to other notaries");
-        self.volume.prune_kind(job, Kind::Result, |key| !moved.contains(&key)).await?;
-        Ok(moved.len() == count)
+        Ok(deleted == found)
     }
 
-    async fn is_with_owners(&self, key: Key, bytes: u64) -> bool {
+    /// Deletes those of the `copies` that their owners have, and returns how many.
+    async fn give_up(
+        &self,
+        job: JobId,
+        kind: Kind,
+        copies: &[(Key, u64)],
+        round: &Round<'_>,
+    ) -> Result<usize, Error> {
+        if copies.is_empty() || round.ledger.is_backing_up().await? {
+            return Ok(0);
+        }
+        let (departure, peers) =
+            (self.volume.departures.begin(copies.iter().map(|it| it.0)), self.peers_now());
+        let departing = Vec::from_iter(copies.iter().copied().filter(|&(key, _)| departure.has(key)));
+        let confirm = |(key, bytes)| self.is_with_owners(key, bytes, round).map(move |is| is.then_some(key));
+        let confirmed: Vec<_> =
+            stream::iter(departing).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).collect().await;
+        let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
+        // In this order: a backup that begins later saves the owners' copies.
+        if moved.is_empty()
+            || self.has_old_settings().await?
+            || round.ledger.is_backing_up().await?
+            || (round.placement, peers) != (self.placement_digest(), self.peers_now())
+        {
+            return Ok(0);
+        }
+        let (volume, objects) = (self.volume.clone(), moved.len());
+        tracing::info!(%job, ?kind, objects, "deleting copies that have moved to other notaries");
+        // The disk's threads go on deleting if our caller has gone, and the copies must stay marked until they have finished.
+        let deleting = tokio::spawn(async move {
+            let _departure = departure.deleting(job);
+            volume.delete(job, kind, moved).await
+        });
+        let deleted = deleting.await;
+        if round.placement != self.placement_digest() {
+            self.volume.repair_trigger.report();
+        }
+        deleted.map_err(io::Error::other)?.map(|()| objects)
+    }
+
+    /// This changes when a notary falls silent or restarts. Either may mean that it has lost the copies that it was a witness for.
+    fn peers_now(&self) -> Vec<(bool, u64)> {
+        self.peers.iter().map(|peer| (peer.is_silent(), peer.presence.restarts())).collect()
+    }
+
+    /// Newer settings may make this notary an owner again.
+    async fn has_old_settings(&self) -> Result<bool, Error> {
+        // The empty question is for the revision that comes with its answer.
+        let query = HoldingsQuery { jobs: Vec::new(), scope: ListScope::Results };
+        let answering = Vec::from_iter(self.peers.iter().filter(|peer| !peer.is_silent()));
+        try_join_all(answering.iter().map(|peer| peer.holdings(&query, &[]))).await?;
+        Ok(self.peers.iter().any(|peer| peer.is_ahead()))
+    }
+
+    async fn is_with_owners(&self, key: Key, bytes: u64, round: &Round<'_>) -> bool {
         let mut owners = self.writable(key.name);
         owners.truncate(self.copies(key.kind));
+        owners.sort_by_cached_key(|owner| {
+            owner.peer().map(|peer| !round.lacking.lock().unwrap().contains(&peer.id()))
+        });
         for owner in owners {
-            if owner.peer().is_none() || owner.confirm(key, bytes).await.is_err() {
+            let Some(peer) = owner.peer() else { return false };
+            if peer.is_silent() || peer.witness(key).await != Ok(bytes) {
+                round.lacking.lock().unwrap().insert(peer.id());
                 return false;
             }
         }
         true
+    }
+
+    /// The size of our copy, for a notary with settings of this `revision` that will delete its own on the strength of it.
+    pub(crate) async fn witness(&self, key: Key, revision: u64) -> Result<u64, Error> {
+        if revision < self.revision || self.draining.contains(&self.me) {
+            return Err(Error::Unavailable(OLD_SETTINGS.into()));
+        }
+        // Before the read: a departure that is not marked now has either ended, or will begin after the asker's.
+        if self.volume.departures.has(key) {
+            return Err(Error::Unavailable(format!("{key} is being given up here too")));
+        }
+        self.volume.confirm(key).await
     }
 }
 
@@ -102,7 +189,6 @@ mod tests {
     use futures::future::{BoxFuture, pending};
 
     use super::*;
-    use crate::Needed;
 
     /// Notes that a round has begun, and answers nothing.
     #[derive(Default)]
@@ -141,7 +227,7 @@ mod tests {
             let (dir, ledger) = (tempfile::tempdir().unwrap(), SilentLedger::default());
             let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
             store.repair_state.lock().unwrap().is_full = is_full;
-            tokio::time::timeout(2 * SHED_RETRY_AFTER, store.keep_shedding(&ledger)).await.unwrap_err();
+            tokio::time::timeout(2 * SHED_EVERY, store.keep_shedding(&ledger)).await.unwrap_err();
             assert_eq!(ledger.0.load(Relaxed), is_full);
         }
     }

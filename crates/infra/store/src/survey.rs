@@ -85,12 +85,12 @@ impl Store {
         while !jobs.is_empty() {
             let batch = self.next_batch(&mut jobs).await;
             let mut lost = self.survey_batch(&mut survey, batch, ledger).await;
-            if !lost.is_empty() && !self.volume.is_on_disk() {
-                // Another notary may be about to put those objects into the bucket, or may have just finished.
-                let doubted = lost.drain(..).map(|(job, needed, _)| (job, needed, None)).collect();
-                if survey.unless_failed(self.check_all_is_taken_in().await).is_some() {
-                    lost = self.survey_batch(&mut survey, doubted, ledger).await;
-                }
+            if !lost.is_empty() && self.can_move(Kind::Result) {
+                let ids = Vec::from_iter(lost.iter().map(|&(job, ..)| job));
+                let doubted = lost.into_iter().map(|(job, needed, _)| (job, needed, None)).collect();
+                let again =
+                    self.while_nothing_moves(&ids, self.survey_batch(&mut survey, doubted, ledger)).await;
+                lost = survey.unless_failed(again).unwrap_or_default();
             }
             // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
             // become, which happens twice at most, since what a job needs only shrinks.

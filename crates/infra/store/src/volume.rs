@@ -22,6 +22,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use crate::{
     Error, Excerpt, Key, Kind, Needed, Object,
     checklist::Checklist,
+    departures::Departures,
     error::is_shortage,
     folders::{files_in, sync_folders},
     given_up::GivenUp,
@@ -67,6 +68,7 @@ pub(crate) struct Volume {
     /// What each of them needed then. That shrinks when its result or its kept input is deleted.
     pub collected_for: Mutex<BTreeMap<JobId, Needed>>,
     pub given_up: GivenUp,
+    pub departures: Departures,
     pub shared_lists: SharedLists,
     pub checklist: Checklist,
     /// Prefixes whose own directory entries are known to be on disk.
@@ -127,6 +129,7 @@ impl Volume {
             collected,
             collected_for: Mutex::default(),
             given_up: GivenUp::default(),
+            departures: Departures::default(),
             shared_lists: SharedLists::default(),
             checklist: Checklist::default(),
             synced,
@@ -476,17 +479,36 @@ impl Volume {
         }
     }
 
-    pub async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+    async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
         let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash));
-        let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
-        let mut deletions =
-            self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
+        self.delete_files(job, keys.filter(|&key| !keep(key)).collect()).await?;
+        self.prune_pack(job, kind, keep).await
+    }
+
+    /// Deletes these copies, which are all of this job and kind.
+    pub async fn delete(&self, job: JobId, kind: Kind, keys: BTreeSet<Key>) -> Result<(), Error> {
+        let deleted = async {
+            self.delete_files(job, keys.iter().copied().collect()).await?;
+            self.prune_pack(job, kind, |key| !keys.contains(&key)).await
+        };
+        let deleted = deleted.await;
+        // The folder goes with its last file.
+        self.synced.lock().unwrap().remove(&(job, kind));
+        deleted
+    }
+
+    async fn delete_files(&self, job: JobId, keys: Vec<Key>) -> Result<(), Error> {
+        let mut deletions = self.objects.delete_stream(stream::iter(keys).map(|key| Ok(key.path())).boxed());
         while let Some(deletion) = deletions.next().await {
             match deletion {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => self.checklist.forget(job),
                 Err(error) => return Err(error.into()),
             }
         }
+        Ok(())
+    }
+
+    async fn prune_pack(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
         if let Some(packs) = &self.packs {
             let names = packs.names(job, kind).await?.into_iter().map(|name| name.hash);
             let garbage: BTreeSet<_> = names.filter(|&name| !keep(kind.key(job, name))).collect();

@@ -18,6 +18,10 @@ pub(crate) const SENDING: &str = "/store/sending";
 
 pub(crate) const FINALIZED: &str = "/store/finalized";
 
+pub(crate) const WITNESS: &str = "/store/witness";
+
+pub(crate) const DEPARTURES: &str = "/store/departures";
+
 pub(crate) const PING: &str = "/store/ping";
 
 /// The header with the revision of its sender's settings.

@@ -1,6 +1,6 @@
 //! A job's parts and attachments, as pieces that can be served and read without being held in memory.
 
-use std::io::Write;
+use std::{io::Write, time::Duration};
 
 use assay_commitment::{Extent, Mismatch, Piece, PieceRef, PieceWriter};
 use assay_dataflow::JobId;
@@ -8,12 +8,30 @@ use assay_store::{Key, Kind, Object};
 use futures::TryStreamExt;
 
 use crate::{
+    cache::Evict,
     caches::SMALL_INPUT_BYTES_MAX,
     error::Error,
     notary::{Notary, blocking},
 };
 
+const REFUSALS_LOOK_EVERY: Duration = Duration::from_millis(250);
+
 impl Notary {
+    /// Frees what has no grant whenever a disk has refused a write: cached parts, and then the store's surplus copies, which
+    /// stay for as long as they are cached. It never returns.
+    pub async fn keep_giving_way(&self) {
+        let (store, mut seen) = (self.store.disk_reserve().unwrap_or_default(), [0; 2]);
+        loop {
+            tokio::time::sleep(REFUSALS_LOOK_EVERY).await;
+            let refusals = [self.disk.refusals(), store.refusals()];
+            if std::mem::replace(&mut seen, refusals) != refusals {
+                self.caches.inputs.clear();
+                self.caches.inputs.sweep().await;
+                self.store.shed_soon();
+            }
+        }
+    }
+
     pub async fn open_input(&self, job: JobId, name: PieceRef) -> Result<Piece, Error> {
         self.open_stored(job, Kind::Input, name).await
     }

@@ -112,6 +112,7 @@ impl NotaryNode {
                 kept.store.maintain(&*kept),
                 kept.finish_take_in(taken_in),
                 kept.caches.keep_sweeping(),
+                kept.keep_giving_way(),
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
                 kept.keep_comparing_incarnations(incarnation),

@@ -172,7 +172,7 @@ async fn a_read_passes_over_a_copy_of_the_wrong_length_and_has_it_replaced() {
     let object = cluster.node(0).read(key, 3 << 20).await.unwrap();
     let chunks: Vec<_> = futures::TryStreamExt::try_collect(object.chunks).await.unwrap();
     assert!(chunks.concat() == file.to_bytes().unwrap());
-    assert_eq!(cluster.node(0).file(key), None);
+    assert!(cluster.node(0).file(key).is_none());
     // A reader's false length costs no good copy its standing.
     assert_eq!(cluster.node(1).read(key, 5).await.unwrap().bytes, 3 << 20);
     assert!(cluster.node(1).file(key).is_some());

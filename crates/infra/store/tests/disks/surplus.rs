@@ -2,6 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use assay_protocol::placement::score;
+use assay_store::Store;
+use tokio::task::JoinHandle;
+
 use super::*;
 
 #[tokio::test]
@@ -68,4 +72,141 @@ async fn a_pack_that_cannot_be_rewritten_keeps_no_other_jobs_copies_from_being_g
     cluster.node(0).shed(&*cluster.world).await.unwrap_err();
     let is_here = |file: &Piece| cluster.holders(Kind::Result.key(jobs[1], file.name().hash)).contains(&0);
     assert!(!files.iter().all(is_here));
+}
+
+/// Three notaries that all hold a part, of which only the first two own it.
+async fn with_a_stand_in(bytes: usize) -> (Cluster, Key) {
+    let mut cluster = Cluster::of(3);
+    let part = ranked_in_order(&cluster, bytes);
+    cluster.world.input.lock().unwrap().push(part.name());
+    cluster.stop(1);
+    let key = cluster.save_fully(Kind::Input, &part).await;
+    cluster.start(1);
+    cluster.node(1).repair(&*cluster.world).await.unwrap();
+    assert_eq!(cluster.holders(key), [0, 1, 2]);
+    (cluster, key)
+}
+
+/// A piece for which each notary comes before the next.
+fn ranked_in_order(cluster: &Cluster, bytes: usize) -> Piece {
+    ranked_as(cluster, &Vec::from_iter(0..cluster.ids.len()), bytes)
+}
+
+fn ranked_as(cluster: &Cluster, order: &[usize], bytes: usize) -> Piece {
+    let is_so = |it: &Piece| order.iter().is_sorted_by_key(|&at| score(cluster.ids[at], it.name().hash));
+    (0..).map(|seed| piece(seed, bytes)).find(is_so).unwrap()
+}
+
+fn begin_shedding(cluster: &Cluster, at: usize) -> JoinHandle<Result<bool, Error>> {
+    let (store, world) = (cluster.node(at).clone(), cluster.world.clone());
+    tokio::spawn(async move { store.shed(&*world).await })
+}
+
+#[tokio::test]
+async fn a_stand_in_gives_up_a_part_once_both_owners_have_read_theirs_back() {
+    for (bytes, needed) in [(100, Needed::Everything), (20_000, Needed::Input { listing: None })] {
+        let (mut cluster, key) = with_a_stand_in(bytes).await;
+        let world = cluster.world.clone();
+        cluster.ledger_says(Some(needed));
+
+        cluster.stop(0);
+        assert_eq!(cluster.node(2).shed(&*world).await, Ok(false));
+        cluster.start(0);
+        cluster.corrupt(1, key);
+        assert_eq!(cluster.node(2).shed(&*world).await, Ok(false));
+        assert_eq!(cluster.holders(key), [0, 2]);
+
+        cluster.node(1).repair(&*world).await.unwrap();
+        for at in 0..3 {
+            assert_eq!(cluster.node(at).shed(&*world).await, Ok(true));
+            cluster.node(at).repair(&*world).await.unwrap();
+        }
+        assert_eq!(cluster.holders(key), [0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn a_surplus_copy_stays_while_its_file_is_being_read() {
+    let (cluster, key) = with_a_stand_in(20_000).await;
+    let file = cluster.node(2).file(key).unwrap();
+    assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(false));
+    assert!(file.as_ref().exists());
+    drop(file);
+    assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(true));
+}
+
+#[tokio::test]
+async fn a_backup_that_begins_while_the_owners_are_asked_keeps_the_surplus_copy() {
+    let (cluster, key) = with_a_stand_in(20_000).await;
+    cluster.freeze(1);
+    let shedding = begin_shedding(&cluster, 2);
+    let question = cluster.stalled_request(1).await;
+    cluster.world.is_backing_up.store(true, Relaxed);
+    cluster.thaw(1);
+    cluster.answer(1, question);
+    assert_eq!((shedding.await.unwrap(), cluster.holders(key).len()), (Ok(false), 3));
+}
+
+#[tokio::test]
+async fn two_notaries_that_each_take_the_other_for_an_owner_do_not_both_give_up_their_copies() {
+    for bytes in [100, 20_000] {
+        let (cluster, key) = with_a_stand_in(bytes).await;
+        // A second view of notary 1, in which it shares a site with notary 0, so that notary 2 is an owner in its place.
+        let confused = Store::on_disks(&cluster.dir(1), &cluster::key(1), &cluster.peers).unwrap();
+        let confused = confused.at_sites(&[cluster.ids[..2].into()]);
+
+        cluster.freeze(1);
+        let shedding = begin_shedding(&cluster, 2);
+        let reply = cluster.carry_out(1, cluster.stalled_request(1).await).await;
+        cluster.thaw(1);
+        let second = confused.shed(&*cluster.world).await;
+        reply.deliver();
+        assert_eq!((shedding.await.unwrap(), second), (Ok(true), Ok(false)));
+        assert_eq!(cluster.holders(key), [0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn a_part_that_moves_during_a_search_is_not_called_lost() {
+    for is_survey in [false, true] {
+        let mut cluster = Cluster::with_input_copies(5, Some(2));
+        let (part, world) = (ranked_as(&cluster, &[3, 4, 2, 0, 1], 100), cluster.world.clone());
+        world.input.lock().unwrap().push(part.name());
+        (2..5).for_each(|at| cluster.stop(at));
+        let key = cluster.save_fully(Kind::Input, &part).await;
+        (2..5).for_each(|at| cluster.start(at));
+
+        [0, 1, 3, 4].into_iter().for_each(|at| cluster.freeze(at));
+        let (searcher, ledger) = (cluster.node(2).clone(), world.clone());
+        let is_called_lost = tokio::spawn(async move {
+            match is_survey {
+                true => {
+                    searcher.repair(&*ledger).await.map(|()| !searcher.health().lost.is_empty()) == Ok(true)
+                }
+                false => searcher.load(key).await == Err(Error::Missing(key)),
+            }
+        });
+        // The owners answer before they have it, and the stand-ins after they have given it up.
+        for at in [3, 4] {
+            cluster.carry_out(at, cluster.stalled_request(at).await).await.deliver();
+            cluster.thaw(at);
+        }
+        let mut held = Vec::new();
+        for at in [0, 1] {
+            held.push((at, cluster.stalled_request(at).await));
+        }
+        // A read that waits is sent again, which must not get through early.
+        world.blocked.lock().unwrap().extend([0, 1].map(|at| (cluster.ids[2], at)));
+        (0..2).for_each(|at| cluster.thaw(at));
+        for at in [3, 4] {
+            cluster.node(at).repair(&*world).await.unwrap();
+        }
+        for at in [0, 1] {
+            assert_eq!(cluster.node(at).shed(&*world).await, Ok(true));
+        }
+        assert_eq!(cluster.holders(key), [3, 4]);
+        world.blocked.lock().unwrap().clear();
+        held.into_iter().for_each(|(at, question)| cluster.answer(at, question));
+        assert!(!is_called_lost.await.unwrap(), "in a survey: {is_survey}");
+    }
 }
