@@ -50,8 +50,12 @@ pub const HEALTH_PATH: &str = "/v1/health";
 pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
 /// Where the pieces of a side input that lies in a result are asked for, which its pipeline must name.
 pub const IMPORT_SIDE_PATH: &str = "/v1/imports/side";
+/// How long an import waits for a server that is busy or down. It covers a weekend's maintenance.
+pub const SERVER_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(3 * 24 * 3600);
 /// How the message of a 503 begins if a download has to wait for its turn.
 pub const BUSY: &str = "this notary is busy with";
+/// How it begins if the notary has not heard from a coordinator yet.
+pub const STARTING: &str = "this notary has just started";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.

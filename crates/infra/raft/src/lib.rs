@@ -63,7 +63,7 @@ pub use crate::{
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},
-    storage::{check_copy, format, holds_data, is_copy, lock},
+    storage::{LogEnd, check_copy, format, holds_data, is_copy, lock},
 };
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.

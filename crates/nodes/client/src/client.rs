@@ -359,7 +359,7 @@ impl Client {
             Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
             Err(RequestFailure::Later { why, .. }) => (NodeState::NotReady, Some(why), None),
-            Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why), None),
+            Err(why) => (NodeState::Unreachable, Some(why.to_string()), None),
         };
     }
 
@@ -384,7 +384,7 @@ impl Client {
             }
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
             Err(RequestFailure::Later { why, .. }) => (NodeState::NotReady, Some(why)),
-            Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why)),
+            Err(why) => (NodeState::Unreachable, Some(why.to_string())),
         };
     }
 

@@ -58,6 +58,9 @@ pub(crate) enum RequestFailure {
     /// The node did not answer, or its answer was cut short or corrupt.
     #[error("{0}")]
     NoAnswer(String),
+    /// Nothing came of the request for too long.
+    #[error("it stopped answering")]
+    Silent,
 }
 
 impl RequestFailure {

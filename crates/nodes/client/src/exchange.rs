@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     Client,
     client::header,
     error::{Error, NodeFailures, RequestFailure, successful},
+    flow::Flow,
     notaries::until_suspect,
     params::REQUEST_TIMEOUT,
 };
@@ -47,8 +48,8 @@ impl Client {
             async move {
                 tokio::select! {
                     reply = reply => reply,
-                    _ = until_suspect(&self.http, &url, round) => Err(silence()),
-                    () = sleep(patience) => Err(silence()),
+                    _ = until_suspect(&self.http, &url, round) => Err(RequestFailure::Silent),
+                    () = sleep(patience) => Err(RequestFailure::Silent),
                 }
             }
         };
@@ -64,7 +65,7 @@ impl Client {
                 Reply::Begun(response) => response,
             };
             let url = response.url().origin().ascii_serialization();
-            match read_while_it_flows(response).await {
+            match Flow::new(response, REQUEST_TIMEOUT).json().await {
                 Ok(answer) => return Ok(answer),
                 Err(why) => broken.nodes.push((url, why.to_string())),
             }
@@ -85,16 +86,4 @@ impl Client {
             _ => Ok(Reply::Begun(response)),
         }
     }
-}
-
-async fn read_while_it_flows<T: DeserializeOwned>(mut response: Response) -> Result<T, RequestFailure> {
-    let mut body = Vec::new();
-    while let Some(chunk) = timeout(REQUEST_TIMEOUT, response.chunk()).await.map_err(|_| silence())?? {
-        body.extend_from_slice(&chunk);
-    }
-    serde_json::from_slice(&body).map_err(|why| RequestFailure::NoAnswer(why.to_string()))
-}
-
-fn silence() -> RequestFailure {
-    RequestFailure::NoAnswer("it stopped answering".into())
 }

@@ -19,12 +19,13 @@ use assay_dataflow::{JobId, Listing, ResultFile};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use reqwest::{Method, Response};
+use reqwest::Method;
 use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
     Client, Selection,
-    error::{Error, RequestFailure, send},
+    error::{Error, RequestFailure},
+    flow::Flow,
     notaries::{NotaryEndpoint, NotaryPool, Purpose},
     staging::{self, Staging, is_empty_folder},
     verify::verify_files,
@@ -133,7 +134,7 @@ pub(crate) async fn get_listing(
     job: JobId,
     name: PieceRef,
 ) -> Result<Listing, RequestFailure> {
-    let mut body = ResponseBody::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
+    let mut body = ResponseBody::new(notary.send(notary.request(Method::GET, &file_path(job, name))).await?);
     let listing = Listing::decode(&body.gather(name, "the listing").await?);
     listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))
 }
@@ -190,7 +191,7 @@ async fn get_files(
 ) -> Result<io::Result<()>, RequestFailure> {
     let names: Vec<PieceRef> = files.iter().map(|file| file.piece).collect();
     let mut body =
-        ResponseBody::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
+        ResponseBody::new(notary.send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
     let mut counted = ProvisionalProgress { progress, bytes: 0 };
     let saved = match files {
         [file] => save_one(&mut body, file, dir, &mut counted).await,
@@ -247,12 +248,12 @@ async fn save_one(
 
 /// A response that holds several files, end to end.
 struct ResponseBody {
-    response: Response,
+    response: Flow,
     unread: Bytes,
 }
 
 impl ResponseBody {
-    fn new(response: Response) -> Self {
+    fn new(response: Flow) -> Self {
         Self { response, unread: Bytes::new() }
     }
 

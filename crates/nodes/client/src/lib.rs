@@ -20,6 +20,7 @@ mod error;
 mod exchange;
 mod failover;
 mod fetch;
+mod flow;
 mod input;
 mod keys;
 mod known;

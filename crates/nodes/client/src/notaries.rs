@@ -3,7 +3,8 @@
 //! A transfer can take minutes, so no timeout can tell a frozen notary from a slow link. Hedging is no better:
 //! sending a part to two notaries at once would halve a slow link. Instead the client probes the notary's `/healthz`
 //! while the transfer runs, and moves on when the failure detector suspects it. A notary that failed is tried last for
-//! a lease, so a dead one delays the job once, and not once for each part.
+//! a lease, so a dead one delays the job once, and not once for each part. A notary may also answer its probes while one
+//! request hangs, as on a bad disk. So a long silence ends a request too.
 //!
 //! A large transfer takes hours, in which the operator may replace every host. So the list of notaries is asked for
 //! again and again. The replies keep the client's list of coordinators fresh too.
@@ -18,7 +19,10 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Admission, Cause, notary::BUSY};
+use assay_api::{
+    Admission, Cause,
+    notary::{BUSY, STARTING},
+};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{DatasetName, JobId};
 use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
@@ -33,7 +37,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Client,
     error::{Error, NodeFailures, RequestFailure},
-    params::{GIVE_UP_AFTER, PROBE_EVERY, RECHECK_EVERY},
+    flow::Flow,
+    params::{FIRST_SILENCE_MAX, GIVE_UP_AFTER, PROBE_EVERY, RECHECK_EVERY, SILENCE_DOUBLINGS_MAX},
 };
 
 /// Every notary is tried at least this often, even if one round takes longer than [`GIVE_UP_AFTER`].
@@ -77,7 +82,7 @@ pub(crate) struct NotaryPool {
     list: Arc<NotaryList>,
     /// Whether the user has been told that the notaries are busy or down.
     has_waited: AtomicBool,
-    /// Whether a time in which no notary answers at all is waited out.
+    /// Whether a time in which the whole grid is down is waited out.
     is_patient: bool,
     _renewing: AbortOnDropHandle<()>,
 }
@@ -135,11 +140,16 @@ pub(crate) struct NotaryEndpoint {
     http: reqwest::Client,
     url: String,
     capability: String,
+    pub silence_max: Duration,
 }
 
 impl NotaryEndpoint {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.capability)
+    }
+
+    pub async fn send(&self, request: RequestBuilder) -> Result<Flow, RequestFailure> {
+        Flow::send(request, self.silence_max).await
     }
 }
 
@@ -195,14 +205,17 @@ impl NotaryPool {
     ) -> Result<T, Error> {
         let (mut failing_since, mut round) = (None, 0);
         let mut put_off_since = None;
+        let mut doublings = 0;
         loop {
+            let (silence_max, mut was_silent) = (FIRST_SILENCE_MAX * (1 << doublings), false);
             let (mut full, mut failures) = (None, Vec::new());
             for notary in self.order(first) {
-                let failure = match self.attempt(&notary, round, &transfer).await {
+                let failure = match self.attempt(&notary, round, silence_max, &transfer).await {
                     Ok(done) => return Ok(done),
                     Err(failure) => failure,
                 };
                 failures.push((notary.url.clone(), failure.to_string()));
+                was_silent |= matches!(failure, RequestFailure::Silent);
                 match failure {
                     RequestFailure::Later { .. }
                         if put_off_since.get_or_insert_with(Instant::now).elapsed() < Pause::PATIENCE =>
@@ -211,7 +224,10 @@ impl NotaryPool {
                     }
                     RequestFailure::Problem(problem) if problem.cause == Cause::Unauthorized => {
                         self.list.client.coordinators.prefer_another();
-                        self.renew().await?
+                        match self.renew().await {
+                            Err(outage) if self.is_patient && outage.is_transient() => {}
+                            renewed => renewed?,
+                        }
                     }
                     RequestFailure::Problem(problem) if problem.cause == Cause::Full => full = Some(problem),
                     RequestFailure::Problem(problem) if !is_local_to_one_notary(problem.cause) => {
@@ -229,7 +245,9 @@ impl NotaryPool {
                     eprintln!("Waiting for a turn: {why}.");
                 }
                 (failing_since, round) = (None, round.min(BUSY_ROUND_MAX));
-            } else if self.is_patient && self.are_all_down().await {
+            } else if was_silent && doublings < SILENCE_DOUBLINGS_MAX {
+                failing_since = None;
+            } else if self.is_patient && self.is_grid_down(&failures).await {
                 if !self.has_waited.swap(true, Relaxed) {
                     eprintln!("No notary answers. Waiting to go on.");
                 }
@@ -241,15 +259,16 @@ impl NotaryPool {
                 let summary = "no notary can take or serve the job's data";
                 return Err(NodeFailures { summary, nodes: failures }.into());
             }
+            doublings = SILENCE_DOUBLINGS_MAX.min(doublings + u32::from(was_silent));
             sleep(backoff(round - 1)).await;
         }
     }
 
-    async fn are_all_down(&self) -> bool {
-        let notaries = self.list.notaries.lock().unwrap().clone();
-        !join_all(notaries.iter().map(|notary| is_up(&self.list.client.http, &notary.url)))
-            .await
-            .contains(&true)
+    /// Whether each notary is down or still starting, or the coordinators, on which they rely, have no majority.
+    async fn is_grid_down(&self, failures: &[(String, String)]) -> bool {
+        let started = failures.iter().filter(|(_, why)| !why.starts_with(STARTING));
+        let probes = Vec::from_iter(started.map(|(url, _)| is_up(&self.list.client.http, url)));
+        !join_all(probes).await.contains(&true) || self.renew().await.is_err_and(|error| error.is_transient())
     }
 
     /// The order in which to try the notaries. First come those that are chosen, then the others, and last any that failed
@@ -284,6 +303,7 @@ impl NotaryPool {
         &self,
         Notary { url, pause, .. }: &Notary,
         round: u32,
+        silence_max: Duration,
         transfer: &impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, RequestFailure> {
         if !pause.left().is_zero() {
@@ -292,7 +312,7 @@ impl NotaryPool {
         let (http, capability) =
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
-            outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => {
+            outcome = transfer(NotaryEndpoint { http, url: url.into(), capability, silence_max }) => {
                 outcome.inspect_err(|failure| failure.begin_pause(pause))
             }
             () = until_lost(&self.list.client.http, url, round, || self.list.all_servers()) => {

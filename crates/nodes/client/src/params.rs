@@ -25,6 +25,12 @@ pub(crate) const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
 pub(crate) const PROBE_EVERY: Duration = Duration::from_millis(750);
 /// How long an outage is left alone before it is tried again, and how often the list of notaries is renewed.
 pub(crate) const RECHECK_EVERY: Duration = Duration::from_secs(5);
+/// How long a notary that answers probes may leave a request without news, before another is asked. It doubles with each round of the
+/// notaries, in case the work is slow on all of them.
+pub(crate) const FIRST_SILENCE_MAX: Duration = LEASE;
+pub(crate) const SILENCE_DOUBLINGS_MAX: u32 = 5;
+/// An import may wait this many times as long. It queues behind others, and one that moves loses what it has downloaded.
+pub(crate) const IMPORT_SILENCE_FACTOR: u32 = 60;
 /// A stranger's look-up waits for those of other addresses, and perhaps for a notary that has frozen.
 pub(crate) const PUBLIC_SILENCE_MAX: Duration = LEASE.saturating_mul(3);
 

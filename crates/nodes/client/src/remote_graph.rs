@@ -4,6 +4,7 @@
 use std::{
     path::Path,
     sync::{Mutex, Once},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -22,7 +23,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client,
     client::public_http_client,
-    error::{RequestFailure, send},
+    error::RequestFailure,
+    flow::Flow,
     notaries::{FirstChoice, NotaryPool, Purpose},
     params::{PUBLIC_SILENCE_MAX, REQUEST_TIMEOUT},
 };
@@ -63,7 +65,7 @@ impl RemoteGraph {
             format!("{page} is not the page of a published result, like https://grid.example.org/results/ID")
         })?;
         let http = public_http_client(ca, PUBLIC_SILENCE_MAX)?;
-        let reply = persist(|| gather(http.get(format!("{api}/receipt")))).await;
+        let reply = persist(|| gather(http.get(format!("{api}/receipt")), PUBLIC_SILENCE_MAX)).await;
         let (found_at, receipt) = reply.with_context(|| format!("cannot get the receipt of {page}"))?;
         let signed: SignedReceipt =
             serde_json::from_slice(&receipt).with_context(|| format!("{page} has no receipt"))?;
@@ -109,11 +111,17 @@ impl RemoteGraph {
                     let first = FirstChoice::Numbered(job.0 as usize);
                     notaries
                         .run_for(first, |notary| {
-                            self.prove(notary.request(Method::POST, &proof_path(*job)), lookup)
+                            self.prove(
+                                notary.request(Method::POST, &proof_path(*job)),
+                                notary.silence_max,
+                                lookup,
+                            )
                         })
                         .await?
                 }
-                Server::Public(http, url) => persist(|| self.prove(http.post(url.clone()), lookup)).await?,
+                Server::Public(http, url) => {
+                    persist(|| self.prove(http.post(url.clone()), PUBLIC_SILENCE_MAX, lookup)).await?
+                }
             };
             if let Step::Indexing = step {
                 self.wait_notice.call_once(|| {
@@ -128,11 +136,12 @@ impl RemoteGraph {
     async fn prove(
         &self,
         request: RequestBuilder,
+        silence_max: Duration,
         lookup: &Mutex<&mut Lookup>,
     ) -> Result<Step, RequestFailure> {
         let buckets: Vec<u32> =
             lookup.lock().unwrap().unanswered().iter().copied().take(PROOF_BUCKETS_MAX).collect();
-        let proof = match gather(request.json(&buckets)).await {
+        let proof = match gather(request.json(&buckets), silence_max).await {
             Err(RequestFailure::Problem(problem)) if problem.message.starts_with(INDEXING) => {
                 return Ok(Step::Indexing);
             }
@@ -175,7 +184,7 @@ async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
             Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => {
                 (backoff(round), LEASE)
             }
-            Err(RequestFailure::NoAnswer(_)) => (backoff(round), REQUEST_TIMEOUT),
+            Err(RequestFailure::NoAnswer(_) | RequestFailure::Silent) => (backoff(round), REQUEST_TIMEOUT),
             _ => return outcome,
         };
         if began.elapsed().saturating_add(pause) > patience {
@@ -187,8 +196,8 @@ async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
 }
 
 /// The URL that answered, and what it sent.
-async fn gather(request: RequestBuilder) -> Result<(Url, Vec<u8>), RequestFailure> {
-    let mut response = send(request).await?;
+async fn gather(request: RequestBuilder, silence_max: Duration) -> Result<(Url, Vec<u8>), RequestFailure> {
+    let mut response = Flow::send(request, silence_max).await?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > REPLY_BYTES_MAX {

@@ -37,7 +37,7 @@ use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
     door::is_room_taken,
-    error::{RequestFailure, send},
+    error::RequestFailure,
     input::ReadOptions,
     measured_input::MeasuredInput,
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
@@ -222,9 +222,9 @@ impl Uploader {
     async fn save(&self, path: &str, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
         let save = |notary: NotaryEndpoint| async {
             if name.bytes >= ASK_FIRST_BYTES {
-                match send(notary.request(Method::GET, &part_path(self.job, name))).await {
+                match notary.send(notary.request(Method::GET, &part_path(self.job, name))).await {
                     Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
-                    saved => return Ok(saved?.json().await?),
+                    saved => return saved?.json().await,
                 }
             }
             put(notary, path, bytes.clone()).await
@@ -276,7 +276,7 @@ impl Uploader {
     async fn confirm(&self, part: PieceRef) -> Result<SignedAck, Error> {
         let path = &part_path(self.job, part);
         let renew = |notary: NotaryEndpoint| async move {
-            Ok(send(notary.request(Method::POST, path)).await?.json().await?)
+            notary.send(notary.request(Method::POST, path)).await?.json().await
         };
         self.retry_through_outages(|| self.notaries.run_for(FirstChoice::OwnerOf(part.hash), renew)).await
     }
@@ -303,5 +303,5 @@ impl Uploader {
 }
 
 async fn put(notary: NotaryEndpoint, path: &str, bytes: Bytes) -> Result<SignedAck, RequestFailure> {
-    Ok(send(notary.request(Method::PUT, path).body(bytes)).await?.json().await?)
+    notary.send(notary.request(Method::PUT, path).body(bytes)).await?.json().await
 }

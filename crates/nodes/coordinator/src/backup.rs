@@ -57,22 +57,28 @@ pub fn was_restored_from(dir: &Path, unpacked: &Path) -> bool {
     backup_id(&unpacked.join(ID_NAME)).is_some_and(|id| backup_id(&dir.join(RESTORED_NAME)) == Some(id))
 }
 
-/// Which ledger a backup's file has.
+/// The ledger in a backup's file, or in the folder of a stopped coordinator.
 #[derive(Clone, Copy)]
 pub struct SavedLedger {
     /// The backup's id. A copy of a stopped host has none.
     pub backup: Option<u64>,
     /// Where its log ends. That may differ a little between the hosts of one backup.
     pub end: LogPosition,
+    /// Whether one coordinator commits to it alone.
+    pub has_one_voter: bool,
 }
 
 impl SavedLedger {
-    /// The ledger that is unpacked in `dir`, if any. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
+    /// The ledger in `dir`, if any. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
         if !assay_raft::holds_data(dir) {
             return Ok(None);
         }
-        Ok(assay_raft::check_copy(dir)?.map(|end| Self { backup: backup_id(&dir.join(ID_NAME)), end }))
+        Ok(assay_raft::check_copy(dir)?.map(|end| Self {
+            backup: backup_id(&dir.join(ID_NAME)),
+            end: end.position,
+            has_one_voter: end.voters.any().len() == 1,
+        }))
     }
 }
 

@@ -65,6 +65,15 @@ impl Restore {
         let store =
             notary.as_ref().map(|it| NodeFolder::lock(&it.dir, |dir| assay_notary::lock(dir).map(Some)));
         let store = store.transpose()?;
+        if let Some(folder) = ledger.as_ref().filter(|_| self.this_host) {
+            // The settings list a new host before it has the ledger. One that cannot be read has nothing left to lose.
+            ensure!(
+                !SavedLedger::read(folder.dir()).is_ok_and(|found| found.is_some_and(|it| it.has_one_voter)),
+                "this host's ledger may be the grid's only one, so all since the backup could be forgotten. Start the host, and \
+                 install the new ones first. If they have the ledger already, move {} away",
+                folder.dir().display()
+            );
+        }
 
         let prepare = || {
             if let Some(file) = &self.file {

@@ -48,7 +48,7 @@ impl SigningKeys {
         let mut roster = self.0.subscribe();
         match timeout(FIRST_ANSWER_WAIT, roster.wait_for(Option::is_some)).await {
             Ok(Ok(roster)) => Ok(roster.iter().any(|it| it.verify_client_capability(capability).is_ok())),
-            _ => Err(Cause::Unavailable.because(format!("this notary has just started, and {NOT_TOLD}"))),
+            _ => Err(Cause::Unavailable.because(format!("{}, and {NOT_TOLD}", assay_api::notary::STARTING))),
         }
     }
 }

@@ -29,7 +29,7 @@ use crate::{
     StartError, StateMachine,
     feed::Published,
     health::FORKED,
-    recovery::{DiskTrust, LogPosition},
+    recovery::{DiskTrust, LogPosition, Voters},
     types::{MEMBERS_MAX, Vote, genesis, position},
 };
 
@@ -65,21 +65,36 @@ pub fn is_copy(dir: &Path) -> bool {
     Disk::open(&dir.join(LOG_NAME)).and_then(|disk| disk.load()).is_ok_and(|contents| contents.is_copy)
 }
 
+/// The last entry of a member's log, and who votes from there on.
+pub struct LogEnd {
+    /// The last entry.
+    pub position: LogPosition,
+    /// Those of the last membership entry.
+    pub voters: Voters,
+}
+
 /// Where the log ends in the copy of a member's files in `dir`. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
 ///
 /// Opening a log writes to it, so that is checked in a temporary folder.
-pub fn check_copy(dir: &Path) -> io::Result<Option<LogPosition>> {
+pub fn check_copy(dir: &Path) -> io::Result<Option<LogEnd>> {
     let scratch = tempfile::tempdir()?;
     fs::copy(dir.join(LOG_NAME), scratch.path().join(LOG_NAME))?;
     let log = Disk::open(&scratch.path().join(LOG_NAME))?.load()?;
-    let snapshot_end = match fs::File::open(dir.join(snapshots::NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        snapshot => snapshots::verify(&mut snapshot?)?.last_log_id,
+    let snapshot = match fs::File::open(dir.join(snapshots::NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Default::default(),
+        snapshot => snapshots::verify(&mut snapshot?)?,
     };
-    if log.purged > snapshot_end {
+    if log.purged > snapshot.last_log_id {
         return Err(damage(OLD_SNAPSHOT));
     }
-    Ok(log.entries.last_key_value().map(|(_, entry)| entry.log_id).max(snapshot_end).map(position))
+    let mut later = log.entries.values().filter(|entry| Some(entry.log_id) > snapshot.last_log_id).rev();
+    let last = later.clone().next().map(|entry| entry.log_id).or(snapshot.last_log_id);
+    let logged = later.find_map(|entry| match &entry.payload {
+        openraft::EntryPayload::Membership(membership) => Some(membership),
+        _ => None,
+    });
+    let voters = Voters::of(logged.unwrap_or(snapshot.last_membership.membership()));
+    Ok(last.map(|last| LogEnd { position: position(last), voters }))
 }
 
 /// Keeps a member from starting on this folder's log, if it has one, until the file is dropped. It fails if one is running.

@@ -24,7 +24,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use super::{LocalFile, Origin};
 use crate::{
     Client, Error,
-    error::{RequestFailure, send},
+    error::RequestFailure,
     notaries::{NotaryEndpoint, NotaryPool, Purpose},
     params::RECHECK_EVERY,
 };
@@ -101,8 +101,8 @@ impl StoredPieces {
             if rest().is_empty() {
                 return Ok(());
             }
-            let response = send(notary.request(Method::GET, &path(self.job, piece, rest()))).await?;
-            hand_over(response.bytes_stream(), sent, reader).await?;
+            let response = notary.send(notary.request(Method::GET, &path(self.job, piece, rest()))).await?;
+            hand_over(response.chunks(), sent, reader).await?;
             if rest().is_empty() {
                 Ok(())
             } else {
@@ -118,10 +118,10 @@ impl StoredPieces {
 
 /// A try may be dropped wherever it waits, so this never waits between counting a chunk as `sent` and handing it over.
 async fn hand_over(
-    mut chunks: impl Stream<Item = reqwest::Result<Bytes>> + Unpin,
+    mut chunks: impl Stream<Item = Result<Bytes, RequestFailure>> + Unpin,
     sent: &Mutex<blake3::Hasher>,
     reader: &Reader,
-) -> reqwest::Result<()> {
+) -> Result<(), RequestFailure> {
     while let Some(chunk) = chunks.try_next().await? {
         let Ok(slot) = reader.reserve().await else { break };
         sent.lock().unwrap().update(&chunk);

@@ -16,13 +16,13 @@ use std::{
 use assay_api::{
     Cause, ClusterStatus, Problem,
     notary::{
-        IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, Measured, RemoteFile, import_path,
-        in_result,
+        IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, Measured, RemoteFile,
+        SERVER_WAIT_MAX, import_path, in_result,
     },
 };
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_program::{CutOptions, InputShare, InputSummary};
+use assay_program::{CutOptions, InputShare, InputSummary, shown_name};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -39,9 +39,11 @@ use self::plan::Plan;
 use super::{SignedAck, Uploader};
 use crate::{
     Client,
-    error::{Error, RequestFailure, send},
+    error::{Error, RequestFailure},
+    flow::{Flow, unless_silent},
     input::warn,
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
+    params::IMPORT_SILENCE_FACTOR,
 };
 
 /// The last line of a listing describes every file.
@@ -92,9 +94,24 @@ struct Tries {
     /// When each try ended that its server has failed since `read_bytes` last grew.
     futile: Vec<Instant>,
     has_reported: bool,
+    /// When a file's server was first found down since then.
+    down_since: Option<Instant>,
 }
 
 impl Tries {
+    /// The grid's own outages are waited out, since its operator sees them. A file's server may be gone for good.
+    fn limit_outage(&mut self, problem: Problem, files: &[RemoteFile], now: Instant) -> Problem {
+        let is_of_a_server = problem.cause == Cause::Unavailable
+            && files.iter().any(|file| {
+                in_result(&file.url).is_none() && problem.message.starts_with(&shown_name(&file.url))
+            });
+        if is_of_a_server && now - *self.down_since.get_or_insert(now) > SERVER_WAIT_MAX {
+            let hours = SERVER_WAIT_MAX.as_secs() / 3600;
+            return Cause::Conflict.because(format!("{problem} (it has been so for {hours} hours)"));
+        }
+        problem
+    }
+
     /// Whether what has failed was at work before. It is then the right server or grid, so its outage is waited out though no
     /// part is saved yet.
     fn had_begun_before(&self, failure: &RequestFailure) -> bool {
@@ -112,7 +129,8 @@ impl Client {
         let warnings = &Warnings { progress: &ProgressBar::hidden(), shown: Mutex::default() };
         let ask = |notary: NotaryEndpoint| async move {
             let query = ImportQuery { urls: urls.into(), capabilities: self.capabilities_for(urls).await? };
-            let mut lines = Lines::of(notary.request(Method::POST, IMPORT_SIZE_PATH).json(&query)).await?;
+            let mut lines =
+                Lines::of(&notary, notary.request(Method::POST, IMPORT_SIZE_PATH).json(&query)).await?;
             loop {
                 if let Imported::Listed(measured) = lines.next(warnings).await? {
                     return Ok(measured);
@@ -240,7 +258,10 @@ impl Import<'_> {
                 self.uploader.has_begun.store(true, Relaxed);
             }
             match outcome {
-                Err(RequestFailure::Problem(problem)) => self.judge(problem, &tries),
+                Err(RequestFailure::Problem(problem)) => {
+                    let problem = tries.lock().unwrap().limit_outage(problem, files, Instant::now());
+                    self.judge(problem, &tries)
+                }
                 outcome => outcome.map(Ok),
             }
         };
@@ -263,7 +284,8 @@ impl Import<'_> {
         let task =
             &ImportTask { capabilities: self.uploader.client.capabilities_for(&urls).await?, ..task.clone() };
         let mut lines =
-            Lines::of(notary.request(Method::POST, &import_path(self.uploader.job)).json(task)).await?;
+            Lines::of(&notary, notary.request(Method::POST, &import_path(self.uploader.job)).json(task))
+                .await?;
         loop {
             let line = lines.next(&self.warnings).await?;
             let tries = &mut *tries.lock().unwrap();
@@ -296,6 +318,7 @@ impl Import<'_> {
         }
         tries.read_bytes = read_bytes;
         tries.futile.clear();
+        tries.down_since = None;
     }
 
     /// Decides what comes of a try that a notary has ended with `problem`. The inner error is one that another notary would
@@ -319,28 +342,43 @@ impl Import<'_> {
 }
 
 /// The lines of a notary's reply.
-struct Lines(BoxStream<'static, Option<String>>);
+struct Lines {
+    lines: BoxStream<'static, Option<String>>,
+    silence_max: Duration,
+    progress: Option<u64>,
+}
 
 impl Lines {
-    async fn of(request: RequestBuilder) -> Result<Self, RequestFailure> {
-        let response = match send(request).await {
+    async fn of(notary: &NotaryEndpoint, request: RequestBuilder) -> Result<Self, RequestFailure> {
+        let silence_max = notary.silence_max * IMPORT_SILENCE_FACTOR;
+        let response = match Flow::send(request, silence_max).await {
             // Only a line can say that a file is malformed.
             Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Invalid => {
                 return Err(RequestFailure::Problem(Cause::Conflict.because(problem)));
             }
             response => response?,
         };
-        let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
-        Ok(Self(
-            FramedRead::new(bytes, LinesCodec::new_with_max_length(LINE_BYTES_MAX)).map(Result::ok).boxed(),
-        ))
+        let bytes = StreamReader::new(response.chunks().map_err(io::Error::other));
+        let lines =
+            FramedRead::new(bytes, LinesCodec::new_with_max_length(LINE_BYTES_MAX)).map(Result::ok).boxed();
+        Ok(Self { lines, silence_max, progress: None })
+    }
+
+    /// A task that hangs still repeats its progress.
+    async fn next_news(&mut self) -> Result<Imported, RequestFailure> {
+        loop {
+            let line = self.lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
+            match line.ok_or_else(cut_short)? {
+                Imported::Progress(bytes) if self.progress.replace(bytes) == Some(bytes) => {}
+                line => return Ok(line),
+            }
+        }
     }
 
     /// The next line that is neither a warning nor a failure.
     async fn next(&mut self, warnings: &Warnings<'_>) -> Result<Imported, RequestFailure> {
         loop {
-            let line = self.0.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
-            match line.ok_or_else(cut_short)? {
+            match unless_silent(self.silence_max, self.next_news()).await?? {
                 Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),
                 Imported::Warning(warning) => {
                     if warnings.shown.lock().unwrap().insert(warning.clone()) {
@@ -355,4 +393,35 @@ impl Lines {
 
 fn cut_short() -> RequestFailure {
     RequestFailure::NoAnswer("the import was cut short".into())
+}
+
+#[test]
+fn a_files_server_is_waited_for_three_days_and_the_grid_for_longer() {
+    let files = [RemoteFile { url: "s3://lab/a.fq".into(), bytes: Some(1), version: Default::default() }];
+    for (why, last_cause) in
+        [("s3://lab/a.fq: 503", Cause::Conflict), ("the store is down", Cause::Unavailable)]
+    {
+        let (mut tries, began) = (Tries::default(), Instant::now());
+        let causes = [0, 1, 2].map(|waits| {
+            tries.limit_outage(Cause::Unavailable.because(why), &files, began + waits * SERVER_WAIT_MAX).cause
+        });
+        assert_eq!(causes, [Cause::Unavailable, Cause::Unavailable, last_cause]);
+    }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_task_that_only_repeats_its_progress_is_left() {
+    let report = async |_| {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        serde_json::to_string(&Imported::Progress(7)).ok()
+    };
+    let mut lines = Lines {
+        lines: stream::iter(0..100).then(report).boxed(),
+        silence_max: Duration::from_secs(60),
+        progress: None,
+    };
+    let warnings = &Warnings { progress: &ProgressBar::hidden(), shown: Mutex::default() };
+    assert!(matches!(lines.next(warnings).await, Ok(Imported::Progress(7))));
+    assert!(matches!(lines.next(warnings).await, Err(RequestFailure::Silent)));
 }

@@ -51,6 +51,10 @@ pub enum Notary {
     Stuck,
     /// Serves the listing, and then neither files nor probes for this long.
     Away(Duration),
+    /// Likewise, but it answers probes, as one that has restarted and waits for the coordinators.
+    Starting(Duration),
+    /// Answers everything but its first request for files.
+    HangsOnce,
 }
 
 #[derive(Default)]
@@ -65,6 +69,7 @@ pub struct Record {
     /// The first capability expires as soon as it is issued.
     pub short_capability: bool,
     notaries: Vec<String>,
+    has_hung: bool,
 }
 
 impl Record {
@@ -166,7 +171,9 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         record.lock().unwrap().store[&hash].clone()
     };
     let files = move |State(record): State<Shared>, Json(names): Json<Vec<PieceRef>>| async move {
-        if kind == Notary::Stuck {
+        if kind == Notary::Stuck
+            || kind == Notary::HangsOnce && !std::mem::replace(&mut record.lock().unwrap().has_hung, true)
+        {
             std::future::pending::<()>().await;
         }
         let record = record.lock().unwrap();
@@ -183,6 +190,12 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
             path if path.ends_with("/files") && is_away(since.get_or_init(Instant::now)) => {
                 refuse(Cause::Unavailable, "it is away")
             }
+            path if path.ends_with("/files") => match kind {
+                Notary::Starting(time) if since.get_or_init(Instant::now).elapsed() < time => {
+                    refuse(Cause::Unavailable, assay_api::notary::STARTING)
+                }
+                _ => next.run(request).await,
+            },
             _ => next.run(request).await,
         }
     };

@@ -103,3 +103,18 @@ async fn a_fetch_that_has_begun_waits_out_an_outage() {
     fetch(&grid, dir.path(), None).await.unwrap();
     verify(dir.path(), None).unwrap();
 }
+
+#[tokio::test]
+async fn a_fetch_that_has_begun_waits_for_notaries_that_are_starting() {
+    let (grid, dir) =
+        (Grid::with(&[Starting(Duration::from_secs(20)), Dead]).await, tempfile::tempdir().unwrap());
+    fetch(&grid, dir.path(), None).await.unwrap();
+    verify(dir.path(), None).unwrap();
+}
+
+#[tokio::test]
+async fn a_request_that_hangs_on_a_notary_which_answers_probes_is_made_again() {
+    let (grid, dir) = (Grid::with(&[HangsOnce]).await, tempfile::tempdir().unwrap());
+    tokio::time::timeout(Duration::from_secs(300), fetch(&grid, dir.path(), None)).await.unwrap().unwrap();
+    verify(dir.path(), None).unwrap();
+}

@@ -130,3 +130,13 @@ fn other_files_on_a_stores_disk_are_neither_saved_nor_restored() {
     assert_eq!(sh("cat disk/lab/notes"), "tuesday\n");
     assert!(!sh("tar -tf host-0.tar").contains("notes"));
 }
+
+#[test]
+fn a_host_is_not_restored_alone_while_the_new_ones_of_its_settings_lack_the_ledger() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    back_up(&cluster, 1);
+    stop(&mut cluster, 0);
+    cluster.change(&assay_lab::GridChange::Add { coordinators: 2, notaries: 2 }).unwrap();
+    let said = on_host(&cluster, 0, "restore --this-host host-0.tar").unwrap_err();
+    assert!(said.contains("may be the grid's only one"), "{said}");
+}

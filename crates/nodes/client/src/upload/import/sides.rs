@@ -31,7 +31,7 @@ impl Client {
     ) -> Result<StoredSide, RequestFailure> {
         let request =
             SideImport { url: url.into(), inflate, capabilities: self.capabilities_for(&[url]).await? };
-        let mut lines = Lines::of(notary.request(Method::POST, route).json(&request)).await?;
+        let mut lines = Lines::of(&notary, notary.request(Method::POST, route).json(&request)).await?;
         match lines.next(&Warnings { progress: &ProgressBar::hidden(), shown: Default::default() }).await? {
             Imported::Side { pieces, sha256 } => {
                 Ok(StoredSide { name: request.url, inflate, pieces, sha256 })

@@ -7,12 +7,11 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use assay_api::{
-    notary::{FileVersion, RemoteFile},
+    notary::{FileVersion, RemoteFile, SERVER_WAIT_MAX},
     signed_url::is_signed,
 };
 use assay_liveness::LEASE;
@@ -24,8 +23,6 @@ use super::source::{Reply, SourceFailure};
 
 /// As many as browsers follow.
 const REDIRECTS_MAX: usize = 20;
-/// How long a server may say that it is busy. It covers a weekend's maintenance.
-const BUSY_WAIT_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// The base URLs that may be read, and clients that go nowhere else.
 pub struct Archives {
@@ -126,7 +123,7 @@ impl ArchivedFile {
             return Err(SourceFailure::Busy {
                 why: "the server has asked us to wait".into(),
                 pause: pause.left(),
-                longest: BUSY_WAIT_MAX,
+                longest: SERVER_WAIT_MAX,
             });
         }
         let Archives { client, private_client, .. } = &*self.archives;
@@ -144,7 +141,7 @@ impl ArchivedFile {
         let asks_to_wait = pause.heed(status, response.headers());
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                SourceFailure::Busy { why, pause: pause.left(), longest: BUSY_WAIT_MAX }
+                SourceFailure::Busy { why, pause: pause.left(), longest: SERVER_WAIT_MAX }
             }
             _ if asks_to_wait => SourceFailure::Busy { why, pause: pause.left(), longest: Pause::PATIENCE },
             _ if is_denial(status, self.url.as_str()) => SourceFailure::Denied(why),

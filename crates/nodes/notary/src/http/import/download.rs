@@ -53,7 +53,9 @@ const BLOCKS_AHEAD: usize = 2;
 pub struct Downloads {
     notary: Arc<Notary>,
     sources: Vec<Source>,
-    spool: Option<TaskSpool>,
+    spool: TaskSpool,
+    /// Whether the blocks are kept for the task's next try.
+    keeps_blocks: bool,
     updates: Updates,
     began: Instant,
     /// Wakes streams whose connections another download may be waiting for.
@@ -100,7 +102,8 @@ impl Downloads {
     pub fn new(
         notary: Arc<Notary>,
         sources: Vec<Source>,
-        spool: Option<TaskSpool>,
+        spool: TaskSpool,
+        keeps_blocks: bool,
         lane: Lane,
         updates: Updates,
     ) -> Arc<Self> {
@@ -108,6 +111,7 @@ impl Downloads {
             notary,
             sources,
             spool,
+            keeps_blocks,
             updates,
             began: Instant::now(),
             server_is_busy: Notify::new(),

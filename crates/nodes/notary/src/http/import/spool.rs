@@ -43,6 +43,15 @@ pub struct TaskSpool {
     dir: PathBuf,
 }
 
+/// Its blocks are deleted when it is dropped.
+pub struct TemporarySpool(pub TaskSpool);
+
+impl Drop for TemporarySpool {
+    fn drop(&mut self) {
+        self.0.clone().clear();
+    }
+}
+
 impl Spool {
     pub fn start(notary: &Arc<Notary>) -> Arc<Self> {
         let spool = Self::new(notary.scratch.with_file_name("imports"), notary.disk.clone());
@@ -50,7 +59,7 @@ impl Spool {
         spool
     }
 
-    fn new(dir: PathBuf, disk: DiskReserve) -> Arc<Self> {
+    pub(super) fn new(dir: PathBuf, disk: DiskReserve) -> Arc<Self> {
         let spool = Arc::new(Self { dir, disk, bytes: 0.into(), writing: RwLock::default() });
         spool.disk.share_with(Arc::<Self>::downgrade(&spool));
         spool
@@ -115,15 +124,15 @@ impl TaskSpool {
         spawn_blocking(read).await.ok()?
     }
 
-    /// Keeps a block, if there is room.
-    pub async fn keep(&self, file: usize, offset: u64, block: Bytes) {
+    /// Keeps a block if there is room, and returns whether it did.
+    pub async fn keep(&self, file: usize, offset: u64, block: Bytes) -> bool {
         let Self { spool, dir } = self.clone();
         let path = self.path(file, offset);
         let write = move || -> io::Result<()> {
             let _writing = spool.writing.read().unwrap();
             let bytes = block.len() as u64;
             if !spool.disk.has_room(spool.bytes.load(Relaxed) + 2 * bytes) {
-                return Ok(());
+                return Err(io::ErrorKind::StorageFull.into());
             }
             let _claim = spool.disk.claim_spare(bytes)?;
             spool.bytes.fetch_add(bytes, Relaxed);
@@ -132,7 +141,15 @@ impl TaskSpool {
             file.write_all(&Hash::of(&block).0)?;
             file.write_all(&block)
         };
-        _ = spawn_blocking(write).await;
+        matches!(spawn_blocking(write).await, Ok(Ok(())))
+    }
+
+    /// A part of the spool that no other try at the task reads.
+    pub fn temporary(&self) -> TemporarySpool {
+        TemporarySpool(Self {
+            spool: self.spool.clone(),
+            dir: self.dir.with_file_name(Hash(rand::random()).to_string()),
+        })
     }
 
     /// Deletes the task's blocks, in the background.

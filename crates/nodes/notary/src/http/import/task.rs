@@ -108,10 +108,16 @@ impl Task {
             self.api.imports.refused.0.invalidate(&self.name).await;
         }
         let spool = self.api.imports.spool.of_task(self.upload.job, self.name);
-        let kept =
-            matches!(self.work, ImportWork::Whole { .. } | ImportWork::InOrder { .. }).then(|| spool.clone());
+        let keeps_blocks = matches!(self.work, ImportWork::Whole { .. } | ImportWork::InOrder { .. });
         let sources = std::mem::take(&mut self.sources);
-        let downloads = Downloads::new(self.api.notary.clone(), sources, kept, lane, updates.clone());
+        let downloads = Downloads::new(
+            self.api.notary.clone(),
+            sources,
+            spool.clone(),
+            keeps_blocks,
+            lane,
+            updates.clone(),
+        );
         let _stop = downloads.stop.clone().drop_guard();
         let send_progress = || updates.send(Imported::Progress(downloads.read_bytes.load(Relaxed)));
         let reporting = async {

@@ -61,7 +61,7 @@ impl Download {
     }
 
     fn spool(&self) -> Option<TaskSpool> {
-        self.shared.spool.clone().filter(|_| self.source().is_downloaded())
+        (self.shared.keeps_blocks && self.source().is_downloaded()).then(|| self.shared.spool.clone())
     }
 
     async fn replay_spool(&mut self) -> Result<(), SourceFailure> {

@@ -3,20 +3,15 @@
 //! Such a file is too large to hold, so the reader gets its bytes as they come, all but the last. Each further reply must begin
 //! with the bytes that the reader has had.
 
-use std::{
-    io::{self, ErrorKind, SeekFrom},
-    mem,
-};
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use tokio::io::{AsyncSeekExt, AsyncWriteExt};
-use tokio_util::io::ReaderStream;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Download, Reply, SourceFailure, stopped};
-use crate::http::import::source::Chunks;
+use crate::http::import::{source::Chunks, spool::TemporarySpool};
 
-const CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 8 << 20;
 const NO_END: &str = "the server tells neither its length nor where it ends, so a cut would not show. \
                       Download it, check it, and give the file";
 
@@ -69,7 +64,7 @@ impl Download {
         // A file must end where it was said to.
         while offset < self.due.end || size == Some(self.due.end) {
             if verdict.is_none() && self.is_in_the_way().await {
-                reply.chunks = self.set_aside(reply.chunks).await?;
+                reply.chunks = set_aside(reply.chunks, self.shared.spool.temporary()).await?;
                 verdict = Some(self.is_unchanged().await?);
             }
             let Some(chunk) = reply.chunks.try_next().await? else { break };
@@ -114,24 +109,44 @@ impl Download {
             () = self.shared.server_is_busy.notified() => true,
         }
     }
+}
 
-    /// Frees a connection, by reading the rest of its reply to the disk. Like the spool, it leaves as much free as it takes.
-    async fn set_aside(&self, mut chunks: Chunks) -> Result<Chunks, SourceFailure> {
-        let local =
-            |why: io::Error| SourceFailure::Local(format!("cannot keep it on this notary's disk: {why}"));
-        let notary = &self.shared.notary;
-        let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&notary.scratch).map_err(local)?);
-        let mut kept_bytes = 0;
-        while let Some(chunk) = chunks.try_next().await? {
-            kept_bytes += chunk.len() as u64;
-            if !notary.disk.has_room(kept_bytes) {
-                return Err(local(ErrorKind::StorageFull.into()));
-            }
-            let _claim = notary.disk.claim(chunk.len() as u64).map_err(local)?;
-            file.write_all(&chunk).await.map_err(local)?;
+/// Frees a connection, by reading the rest of its reply into the spool. Nobody was granted that room, so the store may take it back.
+async fn set_aside(chunks: Chunks, spool: TemporarySpool) -> Result<Chunks, SourceFailure> {
+    let no_room = || SourceFailure::Local("this notary's disk has no room to keep it".into());
+    let (mut chunks, mut blocks) = (chunks.fuse(), 0);
+    while !chunks.is_done() {
+        let mut block = Vec::new();
+        while block.len() < CHUNK_BYTES
+            && let Some(chunk) = chunks.try_next().await?
+        {
+            block.extend_from_slice(&chunk);
         }
-        file.flush().await.map_err(local)?;
-        file.seek(SeekFrom::Start(0)).await.map_err(local)?;
-        Ok(ReaderStream::with_capacity(file, CHUNK_BYTES).map_err(local).boxed())
+        if !spool.0.keep(0, blocks, block.into()).await {
+            return Err(no_room());
+        }
+        blocks += 1;
+    }
+    let spool = Arc::new(spool);
+    let load = move |number| {
+        let spool = spool.clone();
+        async move { spool.0.load(0, number).await.ok_or_else(no_room) }
+    };
+    Ok(stream::iter(0..blocks).then(load).boxed())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_reply_that_is_set_aside_comes_back_whole_unless_the_store_needs_its_room() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = assay_limits::DiskReserve::of(dir.path());
+    let spool = crate::http::import::spool::Spool::new(dir.path().into(), disk.clone());
+    let task = spool.of_task(assay_dataflow::JobId(1), assay_commitment::Hash([1; 32]));
+    let sent = [1, 2, 3].map(|byte| Bytes::from(vec![byte; CHUNK_BYTES / 2]));
+    for is_store_short in [false, true] {
+        let kept = set_aside(stream::iter(sent.clone().map(Ok)).boxed(), task.temporary()).await.unwrap();
+        assert_eq!(disk.claim(if is_store_short { u64::MAX } else { 1 }).is_err(), is_store_short);
+        let read = kept.try_collect::<Vec<_>>().await;
+        assert!(read.ok().map(|blocks| blocks.concat()) == (!is_store_short).then(|| sent.concat()));
     }
 }
