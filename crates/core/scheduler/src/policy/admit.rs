@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger, RoomWait};
 
 use super::{estimate, eviction, turns};
@@ -34,6 +34,16 @@ fn can_any_worker_run(state: &State, job: &Job) -> bool {
     // A kernel that sorts on disk has its input there twice.
     let fits = estimate::input_bytes(state, job, first) <= state.disks.largest_bytes / 2;
     state.fleet.ranked(job.id, SlotPool::Narrow).len() > 0 && (is_input_read || fits)
+}
+
+/// The tasks that notaries run next for a job which later jobs have passed, because its first stage fits on no worker's disk.
+/// Without that, a stream of later jobs would keep it waiting for ever. Once its input is read, it has its place again.
+pub(crate) fn tasks_of_passed_job(state: &State, job: &Job) -> Vec<TaskId> {
+    let is_passed = state.place(job.id).class == JobClass::NoWorkerCanRun
+        && state.jobs[&job.id].admission == Admission::Waits(WaitReason::WorkersDisks);
+    let notaries = if is_passed { state.fleet.ranked(job.id, SlotPool::Notary).len() } else { 0 };
+    let first = job.pipeline.tasks().take_while(|id| id.stage == job.pipeline.input_stage());
+    first.filter(|&id| job.task(id).output.is_none()).take(notaries).collect()
 }
 
 /// The jobs for whose room in the store others wait in vain, since nobody here can run any of them. `None` if there is hope.

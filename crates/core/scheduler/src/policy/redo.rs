@@ -16,6 +16,7 @@
 //! Where lines are idle a fresh attempt costs next to nothing, and blames nobody ([`idle_lines`]).
 
 pub(crate) mod attempts;
+pub(crate) mod cut_off;
 pub(crate) mod idle_lines;
 pub(crate) mod outputs;
 

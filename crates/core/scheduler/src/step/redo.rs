@@ -14,7 +14,7 @@ use crate::{
         estimate, needs, outsized,
         placement::{self, Placement, Share},
         reach,
-        redo::{attempts as lateness, idle_lines, outputs},
+        redo::{attempts as lateness, cut_off, idle_lines, outputs},
         retry, seals,
     },
     state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
@@ -35,6 +35,11 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeI
             state.job_mut(job.id).notaries_out_at = state.now;
         } else if !job.is_open() {
             // Until an input is closed no holder keeps the job waiting, however far behind it is.
+            for mappers in stages.clone().filter(|&it| job.feeds_a_shuffle(it)) {
+                for id in cut_off::readers(state, job, mappers) {
+                    give_rival(state, ledger, job, id, outputs::unnoticed_time(state));
+                }
+            }
             stages.for_each(|stage| copy_slow_outputs(state, job, stage));
         }
     }
@@ -217,7 +222,13 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
         state.attempts.entry(id).and_modify(|attempt| attempt.has_waited_for_repair = true);
         return;
     }
-    let (account, accounts) = (state.attempts[&id].account, state.fleet.eligible_accounts().len());
+    give_rival(state, ledger, job, id, waited);
+}
+
+/// Stops counting on an attempt that has been `waited` for in vain, and blames its worker.
+fn give_rival(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId, waited: Duration) {
+    let AttemptState { task, kind, runner, account, .. } = state.attempts[&id];
+    let accounts = state.fleet.eligible_accounts().len();
     state.stage_mut(job.id, task.stage).count_speculation(account, accounts);
     if kind == AttemptKind::Audit {
         // An auditor can have no rival, because only the ledger's draw may name one.

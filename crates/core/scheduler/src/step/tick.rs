@@ -10,14 +10,20 @@ use super::{eviction::discard_spare_copies, presence, probation, redo};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{eviction, inflow, needs, sybils},
-    state::{AttemptState, JobState, RunnerState, State},
+    policy::{admit, eviction, inflow, needs, sybils},
+    state::{AttemptState, JobState, RunnerState, RunsOn, State},
     throughput::measure,
 };
 
 pub(super) fn run(state: &mut State, ledger: &Ledger, mut reviewed: BTreeSet<NodeId>) {
     review_runners(state, ledger, &reviewed);
     state.dirty.append(&mut state.parked);
+    for job in state.active_jobs(ledger) {
+        for task in admit::tasks_of_passed_job(state, job) {
+            state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
+            state.dirty.insert((job.id, task));
+        }
+    }
     let outputs = measure::run(state, ledger, &mut reviewed);
     state.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| stage.shares = None);
     for (id, job) in state.attempts.values().map(|it| (it.id, it.job)).collect::<Vec<_>>() {

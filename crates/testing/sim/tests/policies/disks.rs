@@ -88,3 +88,18 @@ fn a_task_that_fits_on_no_worker_does_not_try_each_that_has_a_spare_copy() {
     let tries = attempts(&grid, job, 2, AttemptKind::Produce).len();
     assert!(tries <= 6 && grid.now() < MINUTE / 2, "{tries} tries in {:?}", grid.now());
 }
+
+#[test]
+fn a_stream_of_later_jobs_does_not_starve_one_whose_mappers_fit_on_no_worker() {
+    for (later_bases, at_once) in [(1e8, 1), (1e8, 2), (2e8, 3), (4e8, 3)] {
+        let mut grid = grid_of(6, MachineModel { disk_bytes: 100_000_000, ..MachineModel::HOME });
+        let (first, mut later) = (grid.submit(job(1e9, 4, 64)), Vec::new());
+        while grid.job(first).ending.is_none() {
+            later.retain(|&it| grid.job(it).ending.is_none());
+            later.extend((later.len() < at_once).then(|| grid.submit(job(later_bases, 40, 40))));
+            grid.run_for(MINUTE / 60);
+            assert!(grid.now() < 15 * MINUTE, "{at_once} of {later_bases}: {:?}", grid.job(first).progress);
+        }
+        assert!(grid.is_right(first));
+    }
+}
