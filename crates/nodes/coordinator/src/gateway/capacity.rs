@@ -26,7 +26,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use tokio::time::timeout;
+use tokio::{sync::SetOnce, time::timeout};
 
 use super::Gateway;
 use crate::{params::RETURN_GAP, shared::Shared};
@@ -42,7 +42,7 @@ const SESSIONS_MAX: u64 = 120_000;
 /// connections that they share with everybody else.
 const NEWCOMERS_AT_ONCE: u32 = 200;
 /// How long the first newcomers wait for the leader to say who is here.
-const VIEW_WAIT_MAX: Duration = Duration::from_secs(2);
+const FIRST_VIEW_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The bound on this gateway's sessions.
 pub(super) struct Capacity {
@@ -52,8 +52,10 @@ pub(super) struct Capacity {
     newcomers: Mutex<NewcomerPace>,
     /// When the first newcomer found this coordinator's ledger current.
     current_since: OnceLock<Instant>,
-    /// How many newcomers have been let in during the first lease after that.
+    /// How many newcomers have come during the first lease after that.
     early_newcomers: AtomicUsize,
+    /// All who were at work had sessions elsewhere when this coordinator started.
+    awaits_nobody: SetOnce<bool>,
 }
 
 /// The handshakes that a full coordinator spends on newcomers.
@@ -113,7 +115,21 @@ impl Capacity {
             newcomers: Mutex::new(NewcomerPace::new()),
             current_since: OnceLock::new(),
             early_newcomers: AtomicUsize::new(0),
+            awaits_nobody: SetOnce::new(),
         }
+    }
+
+    /// Learns from the leader's first view whether any places have to be kept.
+    pub async fn look_for_missing(&self, shared: &Shared) {
+        let mut views = shared.view.subscribe();
+        let Ok(view) = views.wait_for(|view| !view.gateways.is_empty()).await.map(|it| it.clone()) else {
+            return;
+        };
+        let are_here = shared.replica.read(move |ledger| {
+            let noted = ledger.handover();
+            noted.awaited.is_empty() && are_all_here(noted.accounts.len(), &view.fleet)
+        });
+        let _ = self.awaits_nobody.set(are_here.await.unwrap_or(false));
     }
 
     /// After a restart the ledger may be any amount behind, and cannot yet tell a newcomer from a worker that holds outputs.
@@ -122,34 +138,30 @@ impl Capacity {
             && !was_at_work(shared, worker)
             && shared.replica.read(|_| ()).await.is_ok()
         {
-            // The leader's view says how many of those have sessions elsewhere.
-            let mut views = shared.view.subscribe();
-            let _ = timeout(VIEW_WAIT_MAX, views.wait_for(|view| view.fleet.notaries > 0)).await;
+            // A newcomer that is put off asks this coordinator less often, so it is worth a moment's wait.
+            let _ = timeout(FIRST_VIEW_WAIT_MAX, self.awaits_nobody.wait()).await;
             self.current_since.get_or_init(Instant::now);
         }
     }
 
-    /// Whether a worker would take a place that is kept, after a restart, for this coordinator's share of those who were at work, as far as
-    /// the leader misses them. Until the ledger is current, every place is.
+    /// Whether a worker would take a place that is kept, after a restart, for this coordinator's share of those who were at work.
+    /// Until the ledger is current, every place is.
     fn is_kept_from(&self, shared: &Shared, worker: NodeId) -> bool {
         let Some(since) = self.current_since.get() else { return !was_at_work(shared, worker) };
-        if since.elapsed() > LEASE || was_at_work(shared, worker) {
+        if since.elapsed() > LEASE || self.awaits_nobody.get() == Some(&true) || was_at_work(shared, worker) {
             return false;
         }
-        let (at_work, awaited) =
-            shared.replica.peek(|it| (it.handover().accounts.len(), it.handover().awaited.len()));
-        let missing = missing_accounts(at_work, awaited, &shared.view().fleet);
+        let awaited = shared.replica.peek(|ledger| ledger.handover().accounts.len());
         let roster = &shared.config.roster;
-        let kept = missing.min((at_work + roster.notaries.len()).div_ceil(roster.coordinators.len()));
-        let take_place = |taken: usize| (kept == 0 || taken + kept < self.sessions_max).then_some(taken + 1);
-        self.early_newcomers.fetch_update(Relaxed, Relaxed, take_place).is_err()
+        let kept = (awaited + roster.notaries.len()).div_ceil(roster.coordinators.len());
+        awaited > 0 && self.early_newcomers.fetch_add(1, Relaxed) + kept >= self.sessions_max
     }
 }
 
-/// How many of the accounts that the ledger has `at_work` have no session anywhere. A new leader notes those that it has `awaited`.
-fn missing_accounts(at_work: usize, awaited: usize, fleet: &Fleet) -> usize {
-    // The fleet's accounts include those that are between coordinators, and its workers do not.
-    awaited.max(at_work.saturating_sub(fleet.accounts.min(fleet.workers) as usize))
+/// Whether some accounts are `at_work`, and all have sessions. The fleet's accounts include those that are between coordinators, and
+/// its workers do not.
+fn are_all_here(at_work: usize, fleet: &Fleet) -> bool {
+    (1..=fleet.accounts.min(fleet.workers) as usize).contains(&at_work)
 }
 
 /// Raises the limit as far as it may: the usual 1,024 is only a default, for programs that use `select`.
@@ -252,10 +264,9 @@ mod tests {
     }
 
     #[test]
-    fn no_place_is_kept_for_workers_that_have_sessions_elsewhere() {
-        let missing =
-            |workers, accounts| missing_accounts(6, 0, &Fleet { workers, accounts, ..Fleet::default() });
-        assert_eq!([missing(6, 6), missing(4, 6), missing(9, 5), missing(0, 0)], [0, 2, 1, 6]);
+    fn no_place_is_kept_if_all_who_were_at_work_have_sessions_elsewhere() {
+        let are_here = |workers, accounts| are_all_here(6, &Fleet { workers, accounts, ..Fleet::default() });
+        assert!(are_here(6, 6) && !are_here(4, 6) && !are_here(9, 5) && !are_here(0, 0));
     }
 
     #[test]

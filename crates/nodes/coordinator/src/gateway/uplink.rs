@@ -17,7 +17,11 @@ use crate::{
 };
 
 pub(super) async fn maintain(gateway: &Gateway, client: &Client, inbox: &LeaderInbox) {
-    tokio::join!(follow_leaders(gateway, client, inbox), shed_sessions_while_leaderless(gateway));
+    tokio::join!(
+        follow_leaders(gateway, client, inbox),
+        shed_sessions_while_leaderless(gateway),
+        gateway.capacity.look_for_missing(&gateway.shared)
+    );
 }
 
 async fn follow_leaders(gateway: &Gateway, client: &Client, inbox: &LeaderInbox) {
