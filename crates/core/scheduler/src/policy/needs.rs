@@ -49,7 +49,8 @@ impl TaskNeeds {
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         let is_unreadable = read.is_some() && seals::keeps_failing(state, job, id)
-            || seals::is_unreadable_member(state, job, id);
+            || seals::is_unreadable_member(state, job, id)
+            || seals::has_failing_member(state, job, id);
         let read = read.filter(|_| !is_unreadable);
         let run = if needs_adjudication(job, id) || is_unreadable && !task.adjudicated {
             Some(AttemptKind::Adjudicate)

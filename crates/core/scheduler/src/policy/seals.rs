@@ -99,6 +99,16 @@ pub(crate) fn is_unreadable_member(state: &State, job: &Job, id: TaskId) -> bool
     will_read(job, id) && job.pipeline.joint_sealer(id).is_some_and(is_failing)
 }
 
+/// Whether notaries keep failing to run a member of this sealer. Its seal waits for all of them, so if a false table is the cause, only
+/// a notary's run of the sealer would show it.
+pub(crate) fn has_failing_member(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_failing = |member| state.task(job.id, member).notary_failures >= NOTARY_FAILURES_MAX / 4;
+    job.pipeline.has_joint_seals(id.stage)
+        && !job.task(id).adjudicated
+        && !job.is_sealed(id)
+        && job.pipeline.consumers(id).any(is_failing)
+}
+
 /// Whether an attempt should wait because the stage's seals are breaking. One lying mapper may be the cause of all, so
 /// notaries run only a few of the broken tasks at a time to find it, and stop sealing while most seals break.
 ///

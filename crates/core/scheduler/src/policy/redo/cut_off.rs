@@ -21,7 +21,8 @@ pub(crate) fn readers(state: &State, job: &Job, mappers: u8) -> Vec<AttemptId> {
     }
     let served_by = |index: u32| {
         let id = TaskId::new(mappers, index);
-        let is_served = 2 * demand.of(index).readers < demand.readers && state.task(job.id, id).held_since < stopped_by;
+        let is_served =
+            2 * demand.of(index).readers < demand.readers && state.task(job.id, id).held_since < stopped_by;
         Some((index, state.holders(job, id).find(|it| is_served && it.suspect_since.is_none())?.account?))
     };
     let served: BTreeMap<_, _> = demand.active().filter_map(served_by).collect();
@@ -31,9 +32,11 @@ pub(crate) fn readers(state: &State, job: &Job, mappers: u8) -> Vec<AttemptId> {
     let holders: BTreeSet<_> = stage.given.keys().filter_map(|&id| state.fleet.get(id)?.account).collect();
     let is_cut_off = |attempt: &&AttemptState| {
         let reading = attempt.reading.iter().filter(|it| attempt.started < stopped_by && it.awaits_holders());
-        let silent: BTreeSet<_> = reading.flat_map(|it| it.lacking()).filter_map(|it| served.get(&it)).collect();
+        let silent: BTreeSet<_> =
+            reading.flat_map(|it| it.lacking()).filter_map(|it| served.get(&it)).collect();
         2 * silent.len() > holders.len().max(2)
     };
-    let attempts = job.pipeline.consumers(TaskId::new(mappers, 0)).flat_map(|it| state.attempts_at(job.id, it));
+    let attempts =
+        job.pipeline.consumers(TaskId::new(mappers, 0)).flat_map(|it| state.attempts_at(job.id, it));
     attempts.filter(|it| it.account.is_some()).filter(is_cut_off).map(|it| it.id).collect()
 }

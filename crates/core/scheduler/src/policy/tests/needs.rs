@@ -129,3 +129,16 @@ fn notaries_diagnose_a_few_seals_at_a_time_and_one_more_for_each_conviction() {
     let expected = [Readiness::Now, Readiness::Later, Readiness::Now];
     assert_eq!([(few - 1, 0), (few, 0), (few, 1)].map(readiness), expected);
 }
+
+#[test]
+fn a_table_is_made_by_a_notary_if_notaries_cannot_run_a_task_that_reads_it() {
+    let mut plan = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::JointSeal]);
+    plan.stages[2].extras.push(Extra::Witness);
+    let mut fixture = Fixture::new(plan);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    let runs = [1, 10].map(|failures| {
+        fixture.state.task_mut(JOB, SHARD).notary_failures = failures;
+        crate::policy::needs::TaskNeeds::of(&fixture.state, &fixture.job, REDUCER).run
+    });
+    assert_eq!(runs, [None, Some(AttemptKind::Adjudicate)]);
+}
