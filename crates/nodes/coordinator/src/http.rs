@@ -24,7 +24,7 @@ mod public;
 mod publication;
 mod published;
 mod rate_limit;
-mod report;
+pub(crate) mod report;
 mod scrape;
 mod sources;
 mod storage;

@@ -383,3 +383,21 @@ async fn no_worker_is_admitted_until_the_revocations_from_before_a_restore_are_l
         assert_eq!(matches!(heard, Some(ToRunner::Welcome(_))), is_logged, "{heard:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_of_a_job_that_the_scheduler_has_set_aside_says_so() {
+    use assay_protocol::FailureKind;
+    use assay_scheduler::{JobActivity, Outage};
+
+    let grid = Grid::start().await;
+    grid.submit(1).await;
+    let shared = grid.node(grid.leader());
+    let job = shared.replica.read(|ledger| ledger.job(JOB).unwrap().clone()).await.unwrap();
+    for (kind, is_set_aside) in [(FailureKind::Program, true), (FailureKind::Unavailable, false)] {
+        let outage = Some(Outage { error: kind.because(""), is_from_notary: false, since: 0, latest: 0 });
+        let mut view = (*shared.view()).clone();
+        view.jobs.insert(JOB, JobActivity { outage, ..JobActivity::default() });
+        let warnings = crate::http::report::activity(&job, shared, &view).warnings();
+        assert_eq!(warnings.concat().contains("set aside"), is_set_aside);
+    }
+}
