@@ -61,10 +61,10 @@ fn a_notary_that_works_through_a_reducers_many_inputs_has_none_of_them_made_agai
     assert_eq!(grid.job(job).progress.regenerated, before);
 }
 
-/// A known bug: see `journal/bugs/tables-are-proven-in-bursts.md`. The notary's link is as wide as five uplinks, so it should read
+/// The notary's link is as wide as five uplinks, so it should read
 /// about ten tables at a time.
 #[test]
-#[should_panic(expected = "too many tables are read at once")]
+
 fn tables_that_are_ready_together_are_read_a_few_at_a_time() {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(200), ..Timing::default() });
     grid.add_notary(MachineModel { down_mbit: 100.0, ..MachineModel::NOTARY });

@@ -169,3 +169,17 @@ fn twenty_terabytes_on_tight_disks_never_stand_still_for_long() {
     let course = twenty_terabytes(std::env::var("ONE_IN").map_or(1, |it| it.parse().unwrap()));
     assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
 }
+
+#[test]
+fn two_silent_workers_of_twelve_cost_seconds_on_disks_of_any_size() {
+    for disk_bytes in [300_000, 600_000, 1_000_000, 1_500_000, 3_000_000, 6_000_000, 100_000_000] {
+        let [calm, silenced] = [Behaviour::Honest, Behaviour::Stalls].map(|behaviour| {
+            let machine = MachineModel { disk_bytes, cores: 1, ..MachineModel::HOME };
+            let mut grid = grid(10, machine);
+            (0..2).for_each(|_| _ = grid.add_worker(machine, behaviour));
+            let job = grid.submit(tidewater_job(3e7, 48, 96, 96).sealed_jointly());
+            follow(&mut grid, job, |_| {}).took
+        });
+        assert!(silenced < calm + MINUTE / 3, "{disk_bytes} bytes: {silenced:?}, and not {calm:?}");
+    }
+}

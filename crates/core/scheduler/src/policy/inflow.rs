@@ -23,14 +23,18 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
 }
 
 /// The bytes a second that a notary's attempt of this age counts for. A read that has lasted long cannot have been fast,
-/// so holders who stall soon stand in nobody's way.
+/// so holders who stall soon stand in nobody's way. The time that sharing the link explains is not held against it, or each further read
+/// would slow all, and so let in more.
 pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind, age: Duration) -> u64 {
     if !is_ordered_read(kind) || !state.throughput.fleet().is_notary_link_scarce() {
         return 0;
     }
     let bytes = bytes_read(state, job, task, kind) as f64;
-    let least_s = bytes / state.throughput.fleet().fast_rate;
-    (bytes / least_s.max(age.max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64
+    // Lines that share a full link are measured as slow, so a timing counts for more.
+let fast_rate = state.throughput.fleet().fast_rate;
+let timed = state.holders(job, seals::first_read(job, task, kind)).find_map(|it| it.uplink.timed_rate());
+let least_s = bytes / timed.map_or(fast_rate, |it| it.clamp(fast_rate, INFLOW_OVER_LINK as f64 * fast_rate));
+    (bytes / least_s.max((age / INFLOW_OVER_LINK as u32).max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64
 }
 
 /// Whether a notary's link has room for another read. Without a known limit, only its slots bound the reads.

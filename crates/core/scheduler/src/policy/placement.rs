@@ -212,7 +212,7 @@ impl<'a> PlacementSearch<'a> {
             }
         };
         let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
-        (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
+        (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1) && !standing::would_repeat_its_own_word(state, job, task, last)))
             .or_else(|| {
                 self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder)))
             })
@@ -281,13 +281,16 @@ impl<'a> PlacementSearch<'a> {
         };
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
-        match self.earliest(with_disk.clone()) {
+        let is_other = |it: &&RunnerState| !standing::would_repeat_its_own_word(state, job, task, it);
+let has_other = with_disk.clone().any(|it| is_other(&it) && self.has_quota(it));
+let with_disk = with_disk.filter(|it| !has_other || is_other(it));
+match self.earliest(with_disk.clone()) {
             Some(best) if self.shares.is_some() => {
                 self.earliest(with_disk.filter(|it| self.has_quota(it))).or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
             None if is_stalled => (unfailed
-                .max_by_key(|it| i128::from(it.disk_bytes) - i128::from(it.used_bytes())))
+                .max_by_key(|it| (!it.is_stalling, i128::from(it.disk_bytes) - i128::from(it.used_bytes()))))
             .or_else(|| free.min_by_key(|it| self.failed_at(it)).filter(|_| is_last_resort())),
             None => None,
         }

@@ -96,7 +96,7 @@ impl UplinkEstimate {
         self.timed.is_none_or(|(_, at)| date.abs_diff(at) >= lifetime.as_secs())
     }
 
-    pub(super) fn timed_rate(&self) -> Option<f64> {
+    pub fn timed_rate(&self) -> Option<f64> {
         self.timed?.0
     }
 

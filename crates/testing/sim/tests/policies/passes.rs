@@ -286,3 +286,14 @@ fn a_hostile_worker_costs_a_small_fleet_little_in_passes() {
         assert!(starved < 2 * calm, "it holds up every pass: {starved:?}, and not {calm:?}");
     }
 }
+
+/// A spot check reads only pieces of the first pass, so a mapper could lie in all the others, and then repeat its lie.
+#[test]
+fn a_mapper_cannot_count_on_being_the_one_to_run_its_task_for_the_next_pass() {
+    let mut grid = fleet(100);
+    let job = grid.submit(model());
+    finish(&mut grid, job);
+    let [first, again] = [AttemptKind::Produce, AttemptKind::Restore].map(|it| attempts(&grid, job, 0, it));
+    let repeated = again.iter().filter(|it| first.iter().any(|own| (own.task, own.who) == (it.task, it.who))).count();
+    assert!(again.len() >= 80 && repeated <= 10, "{repeated} of {}", again.len());
+}
