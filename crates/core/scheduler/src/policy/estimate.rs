@@ -193,9 +193,10 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     let is_guess = soft.run_time.accounts()
         < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
     // A stage's only task has no median to be held to.
-let lone = job.pipeline.producer_stage(stage).filter(|&it| job.expected_tasks(it) == 1);
-let credible = lone.map(|it| credible_bytes(state, job, TaskId::new(it, 0)) / u64::from(job.expected_tasks(stage)));
-let fetch_s = input_bytes(state, job, stage).min(credible.unwrap_or(u64::MAX)) as f64 / rate;
+    let lone = job.pipeline.producer_stage(stage).filter(|&it| job.expected_tasks(it) == 1);
+    let credible =
+        lone.map(|it| credible_bytes(state, job, TaskId::new(it, 0)) / u64::from(job.expected_tasks(stage)));
+    let fetch_s = input_bytes(state, job, stage).min(credible.unwrap_or(u64::MAX)) as f64 / rate;
     let least_s = fetch_s + FRESH_ATTEMPT_MIN.as_secs_f64();
     let doublings = if is_guess { soft.late.min(GUESS_DOUBLINGS_MAX) } else { 0 };
     let guess_s = (least_s * f64::from(doublings).exp2()).min(GUESS_MAX.as_secs_f64());

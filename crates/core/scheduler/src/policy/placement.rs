@@ -212,25 +212,24 @@ impl<'a> PlacementSearch<'a> {
             }
         };
         let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
-        (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1) && !standing::would_repeat_its_own_word(state, job, task, last)))
-            .or_else(|| {
-                self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder)))
-            })
-            .or_else(|| {
-                let connected = tiny::connected_runner(state, job, task, kind);
-                connected.filter(|&(runner, overcommit)| is_fit(runner, overcommit)).map(|(runner, _)| runner)
-            })
-            .or_else(|| {
-                // Both sides of the shuffle share its workers.
-                let sides = [Some(task.stage), job.pipeline.shuffled_from(task.stage)].into_iter().flatten();
-                let is_crowded = pool != SlotPool::Notary
-                    && sides.clone().any(|side| shuffle::has_enough_workers(state, job, side));
-                let members =
-                    sides.filter(|_| is_crowded).flat_map(|it| state.stage(job.id, it).given.keys());
-                let members = members.filter_map(|&id| state.fleet.get(id));
-                let fit = members.filter(|it| is_fit(it, OVERCOMMIT_FOR_REPAIR) && self.has_quota(it));
-                fit.min_by_key(|it| state.stage(job.id, task.stage).given.get(&it.id()))
-            })
+        (last
+            .and_then(|id| state.fleet.get(id))
+            .filter(|last| is_fit(last, 1) && !standing::would_repeat_its_own_word(state, job, task, last)))
+        .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder))))
+        .or_else(|| {
+            let connected = tiny::connected_runner(state, job, task, kind);
+            connected.filter(|&(runner, overcommit)| is_fit(runner, overcommit)).map(|(runner, _)| runner)
+        })
+        .or_else(|| {
+            // Both sides of the shuffle share its workers.
+            let sides = [Some(task.stage), job.pipeline.shuffled_from(task.stage)].into_iter().flatten();
+            let is_crowded = pool != SlotPool::Notary
+                && sides.clone().any(|side| shuffle::has_enough_workers(state, job, side));
+            let members = sides.filter(|_| is_crowded).flat_map(|it| state.stage(job.id, it).given.keys());
+            let members = members.filter_map(|&id| state.fleet.get(id));
+            let fit = members.filter(|it| is_fit(it, OVERCOMMIT_FOR_REPAIR) && self.has_quota(it));
+            fit.min_by_key(|it| state.stage(job.id, task.stage).given.get(&it.id()))
+        })
     }
 
     fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a RunnerState> + use<'a> {
@@ -282,9 +281,9 @@ impl<'a> PlacementSearch<'a> {
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         let is_other = |it: &&RunnerState| !standing::would_repeat_its_own_word(state, job, task, it);
-let has_other = with_disk.clone().any(|it| is_other(&it) && self.has_quota(it));
-let with_disk = with_disk.filter(|it| !has_other || is_other(it));
-match self.earliest(with_disk.clone()) {
+        let has_other = with_disk.clone().any(|it| is_other(&it) && self.has_quota(it));
+        let with_disk = with_disk.filter(|it| !has_other || is_other(it));
+        match self.earliest(with_disk.clone()) {
             Some(best) if self.shares.is_some() => {
                 self.earliest(with_disk.filter(|it| self.has_quota(it))).or(is_stalled.then_some(best))
             }

@@ -22,10 +22,10 @@ pub(crate) fn sits_passes_out(state: &State, job: &Job, worker: &RunnerState) ->
 /// Whether a mapper that is run for a further pass had better go to another account than this worker's, which alone has signed it. Its spot
 /// check could read only one pass's pieces, and it knew which. Another's run checks all the rest.
 pub(crate) fn would_repeat_its_own_word(state: &State, job: &Job, id: TaskId, worker: &RunnerState) -> bool {
-state.stage(job.id, id.stage).pass.unmade.contains(&id.index)
-&& job.pipeline.stage(id.stage).proof_method == ProofMethod::NextSeal
-&& !job.task(id).adjudicated
-&& job.task(id).signers.iter().all(|signer| Some(signer.account) == worker.account)
+    state.stage(job.id, id.stage).pass.unmade.contains(&id.index)
+        && job.pipeline.stage(id.stage).proof_method == ProofMethod::NextSeal
+        && !job.task(id).adjudicated
+        && job.task(id).signers.iter().all(|signer| Some(signer.account) == worker.account)
 }
 
 /// Whether a runner gets the task only if there is nobody else. Neither its slots nor its disk are worth waiting for.

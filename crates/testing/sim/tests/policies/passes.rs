@@ -294,6 +294,7 @@ fn a_mapper_cannot_count_on_being_the_one_to_run_its_task_for_the_next_pass() {
     let job = grid.submit(model());
     finish(&mut grid, job);
     let [first, again] = [AttemptKind::Produce, AttemptKind::Restore].map(|it| attempts(&grid, job, 0, it));
-    let repeated = again.iter().filter(|it| first.iter().any(|own| (own.task, own.who) == (it.task, it.who))).count();
+    let repeated =
+        again.iter().filter(|it| first.iter().any(|own| (own.task, own.who) == (it.task, it.who))).count();
     assert!(again.len() >= 80 && repeated <= 10, "{repeated} of {}", again.len());
 }

@@ -15,6 +15,7 @@ fn tables_for_a_link_of(lines: Option<f64>) -> Fixture {
     fixture.commit_stage(0);
     (0..8).for_each(|index| fixture.commit(index as u8, TaskId::new(1, index), PART_BYTES));
     let line = fixture.state.throughput.fleet().fast_rate;
+    (0..8).for_each(|it| fixture.state.fleet.note_timing(node(it), Some(line as u64), 0, Duration::ZERO));
     let fleet = fixture.state.throughput.fleet_mut();
     (fleet.total_rate, fleet.notary_rate) = (8.0 * line, lines.unwrap_or(0.0) * line);
     fixture.change(NOTARY, |notary| notary.link_limit = lines.map(|lines| (lines * line) as u64));
