@@ -41,7 +41,7 @@ const TAKEN_IN: &str = "/store/taken-in";
 #[derive(Default)]
 pub(crate) struct Takers {
     pub others: Vec<(Member, Client)>,
-    is_ours_unfinished: AtomicBool,
+    pub is_ours_unfinished: AtomicBool,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -133,7 +133,7 @@ impl Store {
         self
     }
 
-    /// Says that this notary serves although some of what it has is not in the bucket.
+    /// Says that this notary serves although some of what it has is not in the store.
     pub fn note_unfinished_take_in(&self) {
         self.takers.is_ours_unfinished.store(true, Relaxed);
     }
@@ -192,6 +192,10 @@ impl Store {
                 return Err(Error::Unavailable("the folder has gone while it was being copied".into()).into());
             }
         }
+        // What could not be read may be sound, and the only copy.
+        if damaged > 0 && source.has_failed_a_read.load(Relaxed) {
+            self.note_unfinished_take_in();
+        }
         Ok(damaged)
     }
 
@@ -215,7 +219,10 @@ impl Store {
             // The fault may come or pass at any time, and the folder may have the only copies.
             let was_unread = source.is_pack_partly_unread(job, kind).await?;
             keys.extend(source.names(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash)));
-            unread += u64::from(was_unread || source.is_pack_partly_unread(job, kind).await?);
+            if was_unread || source.is_pack_partly_unread(job, kind).await? {
+                source.has_failed_a_read.store(true, Relaxed);
+                unread += 1;
+            }
         }
         let copies = stream::iter(keys).map(|key| self.take_in_object(source, key));
         copies

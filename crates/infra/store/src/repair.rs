@@ -89,7 +89,11 @@ impl Store {
         }
         // A survey that failed may have overlooked what an earlier one found missing.
         let is_checked = is_whole || earlier.is_caught_up();
-        let is_confirmed = is_whole && all_answered && all_answer() && !survey.may_have_missed_objects;
+        let is_confirmed = is_whole
+            && survey.unlisted.is_none()
+            && all_answered
+            && all_answer()
+            && !survey.may_have_missed_objects;
         let may_lack_for_backup = survey.may_lack_for_backup || earlier.may_lack_for_backup && !is_whole;
         if !is_confirmed {
             // An earlier loss stays on record until a survey hears from every notary, or the job has no more use for what it lost.
@@ -121,13 +125,13 @@ impl Store {
 
     async fn restore(
         &self,
-        Survey { missing, failure, .. }: Survey,
+        Survey { missing, failure, unlisted, .. }: Survey,
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
         let copied = self.copy_here(missing, ledger).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
         repair_state.is_full = copied == Err(Error::Full);
-        let outcome = failure.map_or(copied, Err);
+        let outcome = failure.map_or(copied, Err).and(unlisted.map_or(Ok(()), Err));
         repair_state.health.obstacle = outcome.clone().err();
         repair_state.has_caught_up |= outcome.is_ok();
         let is_at_rest =

@@ -171,8 +171,8 @@ async fn witness(
 async fn departures(
     State(store): State<Arc<Store>>,
     Postcard(jobs): Postcard<Vec<JobId>>,
-) -> Postcard<Option<u64>> {
-    Postcard(store.volume.departures.digest(&jobs))
+) -> Result<Postcard<Option<u64>>, Error> {
+    store.own_departures(&jobs).map(Postcard)
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

@@ -51,6 +51,8 @@ pub(crate) struct Survey {
     pub may_lack_for_backup: bool,
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
+    /// Why another notary could not list an ended job. The ledger names all that such a job needs, so nothing was overlooked.
+    pub unlisted: Option<Error>,
     /// The jobs that the ledger needs something for, if it answered.
     pub listed: Option<BTreeMap<JobId, Needed>>,
 }
@@ -242,8 +244,14 @@ impl Store {
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
         let ours: Vec<_> = self.volume.own_holdings(&query.jobs).collect().await;
         for (OpenQuestion { job, needed, mut required, check }, ours) in questions.into_iter().zip(ours) {
-            let lists: Vec<_> =
-                theirs.iter_mut().filter_map(|jobs| survey.unless_failed(jobs.next()?)).collect();
+            let mut lists = Vec::new();
+            for list in theirs.iter_mut().filter_map(Iterator::next) {
+                match list {
+                    Ok(list) => lists.push(list),
+                    Err(error) if needed.is_kept() => survey.unlisted = Some(error),
+                    Err(error) => survey.fail(error),
+                }
+            }
             let ours = async {
                 let mut ours = ours?;
                 for lengths in lists.iter().chain([&required]) {

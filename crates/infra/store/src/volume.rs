@@ -6,7 +6,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use assay_commitment::PieceRef;
@@ -61,6 +64,8 @@ pub(crate) struct Volume {
     pub refused_writes: tokio::sync::broadcast::Sender<(JobId, u64)>,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,
+    /// Whether a read has failed, as opposed to giving wrong bytes. Such a fault may pass.
+    pub has_failed_a_read: AtomicBool,
     /// Copies that the last survey found [on their way](crate::arriving), and that have yet to arrive.
     pub awaited: Mutex<BTreeSet<Key>>,
     /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
@@ -125,6 +130,7 @@ impl Volume {
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
             refused_writes: tokio::sync::broadcast::Sender::new(DISK_WRITES_AT_ONCE),
             corrupt,
+            has_failed_a_read: AtomicBool::new(false),
             awaited: Mutex::default(),
             collected,
             collected_for: Mutex::default(),
@@ -298,6 +304,7 @@ impl Volume {
     /// A file that its disk cannot read is a bad copy. A connection to a bucket that breaks, or a process that is short of
     /// descriptors, says nothing of the copy.
     fn failed_read(&self, key: Key, cause: impl std::error::Error + Into<Error> + 'static) -> Error {
+        self.has_failed_a_read.store(true, Relaxed);
         if self.is_on_disk() && !is_shortage(&cause) { self.bad_copy(key, &cause) } else { cause.into() }
     }
 

@@ -115,7 +115,8 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Op
             Ok(damaged) => tracing::error!(
                 ?dir,
                 damaged,
-                "some objects are damaged, so the folder is kept; the rest are copied. Move it away before the next backup"
+                "some objects are damaged, so the folder is kept; the rest are copied. Move it away before the next backup. \
+                 If its disk gave read errors, nothing is called lost until you have mended or moved it, and restarted this notary"
             ),
             // Only a notary that runs can free a bucket.
             Err(OpenError::Unavailable(Error::Full)) if config.store.is_some() => {

@@ -94,6 +94,17 @@ fn a_store_whose_pack_cannot_be_read_is_not_called_whole() {
 }
 
 #[test]
+fn nothing_is_missing_from_a_bucket_after_a_read_error_in_the_store_that_moved_into_it() {
+    let ((_s3, endpoint), dir) = (serve(), tempfile::tempdir().unwrap());
+    store_with_a_part(dir.path());
+    fs::create_dir_all(dir.path().join(format!("{JOB}/result/pack/anything"))).unwrap();
+    let store = block_on(open(&endpoint));
+    block_on(store.take_in(dir.path())).unwrap();
+    let loaded = block_on(store.load(Kind::Result.key(JOB, part().name().hash)));
+    assert!(matches!(loaded, Err(Error::Unavailable(_))), "{loaded:?}");
+}
+
+#[test]
 fn nothing_is_missing_while_another_notary_may_have_a_store_to_take_in() {
     let ((_s3, endpoint), [ours, other]) = (serve(), [1, 2].map(|it| SecretKey::from_bytes([it; 32])));
     let (store, key) = (block_on(open(&endpoint)), Kind::Input.key(JOB, part().name().hash));
