@@ -50,6 +50,8 @@ pub struct Clients<'a> {
     /// And so has the client that keeps its input. These are one file, at two values of k.
     datasets_rng: RefCell<StdRng>,
     kept_reads: [JobInput; 2],
+    /// Whether that client leaves its datasets in the store.
+    pub keeps_datasets: bool,
     /// Each acknowledged job, oldest first.
     jobs: RefCell<Vec<AcknowledgedJob>>,
     /// How many of those no client is busy with any more.
@@ -96,9 +98,16 @@ impl<'a> Clients<'a> {
             piped_reads,
             datasets_rng: datasets_rng.into(),
             kept_reads,
+            keeps_datasets: false,
             jobs: RefCell::default(),
             jobs_left_behind: Cell::default(),
         })
+    }
+
+    /// Gives the owners pipelines whose second stage feeds a shuffle too.
+    pub async fn add_double_shuffles(&mut self, liars: usize) -> Result<()> {
+        self.pipelines.extend(inputs::double_shuffles(self.grid, liars, self.owners_rng.get_mut()).await?);
+        Ok(())
     }
 
     fn any_coordinator(&self, rng: &mut StdRng) -> usize {

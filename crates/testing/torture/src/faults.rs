@@ -5,8 +5,10 @@
 
 mod changes;
 mod coordinators;
+mod firewalls;
 mod notaries;
 mod outages;
+mod room;
 mod scenarios;
 mod workers;
 
@@ -47,6 +49,7 @@ pub struct Faults<'a> {
     /// Submissions that were tried during an outage, and are still to be retried and run to their end.
     pub refused: RefCell<Vec<JobOrder>>,
     backup_began: Cell<Time>,
+    tight_disks: RefCell<Vec<room::TightDisk>>,
 }
 
 /// A fault of one node. The record names each by its variant, in lower case.
@@ -121,6 +124,7 @@ impl<'a> Faults<'a> {
             invitations: RefCell::new(workers::invitations(grid, "newcomer").await?),
             refused: RefCell::default(),
             backup_began: Cell::default(),
+            tight_disks: RefCell::default(),
         })
     }
 

@@ -6,7 +6,7 @@ mod reads;
 use std::rc::Rc;
 
 pub use self::{
-    pipeline::pipelines,
+    pipeline::{double_shuffles, pipelines},
     reads::{KEEP_INPUT, kept_reads, piped_reads, reads},
 };
 use crate::record::Terms;

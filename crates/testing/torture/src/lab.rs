@@ -219,6 +219,16 @@ impl Node {
         Ok(())
     }
 
+    /// Restarts the node with its files in the folder `disk`, which cannot be made to hang.
+    pub async fn move_for_good(&mut self, disk: &Path) -> Result<()> {
+        self.kill().await?;
+        self.back_up()?;
+        self.disk = None;
+        output(Command::new("mount").arg("--bind").arg(disk).arg(&self.dir)).await?;
+        self.restore()?;
+        self.start()
+    }
+
     fn used_bytes(&self) -> u64 {
         self.files()
             .iter()
@@ -260,7 +270,7 @@ impl Node {
 }
 
 /// It still lacks its mount point.
-fn mount_in_memory(bytes: u64) -> Command {
+pub fn mount_in_memory(bytes: u64) -> Command {
     let mut mount = Command::new("mount");
     mount.args(["-t", "tmpfs", "-o", &format!("size={bytes}"), "tmpfs"]);
     mount

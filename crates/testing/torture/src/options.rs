@@ -36,6 +36,18 @@ pub(crate) struct ClusterOptions {
     /// Between periods of faults, play full disks, wrong clocks, late commands, deletion, a restore and more, each at least once
     #[arg(long, conflicts_with = "changes")]
     pub scenarios: bool,
+    /// Keep the notaries' disks unequal and well filled, and hold them against the ledger's room after each period
+    #[arg(long)]
+    pub full_stores: bool,
+    /// Two PCs move no pieces until each period's jobs have ended, and some pipelines shuffle twice
+    #[arg(long)]
+    pub stalls: bool,
+    /// Deal the notaries to this many sites
+    #[arg(long, value_name = "N")]
+    sites: Option<u8>,
+    /// The share of the workers whose pieces all pass through a notary, within its caps
+    #[arg(long, value_name = "PERCENT")]
+    relayed: Option<u8>,
     #[arg(long, default_value_t = 16)]
     workers: usize,
     /// The first liars. Each that is thrown out is followed by one of a random kind
@@ -70,8 +82,10 @@ impl ClusterOptions {
         let trusted = if *changes { "1 --notaries 1".to_owned() } else { coordinators.to_string() };
         let nodes = format!("--coordinators {trusted} --workers {workers} --liars {liars}");
         let disk = self.disk.as_ref().map_or_else(String::new, |size| format!(" --disk {size}"));
+        let sites = self.sites.map_or_else(String::new, |sites| format!(" --sites {sites}"));
+        let relayed = self.relayed.map_or_else(String::new, |relayed| format!(" --relayed {relayed}"));
         format!(
-            "{nodes}{disk} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}"
+            "{nodes}{disk}{sites}{relayed} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}"
         )
     }
 }

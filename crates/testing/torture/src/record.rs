@@ -153,6 +153,8 @@ pub enum Recovery {
     Drain,
     /// The operator's next step is accepted once the last is installed, and a harmful edit is refused.
     Change,
+    /// No surplus copy is left, and the room that the ledger calls free is there on the disks.
+    Account,
 }
 
 /// What came of one call.

@@ -32,6 +32,10 @@ pub async fn torture(
     load: &LoadOptions,
     network: Option<Network>,
 ) -> Result<()> {
+    ensure!(
+        network.is_some() || !(cluster.full_stores || cluster.stalls),
+        "--full-stores and --stalls need root, Linux namespaces, `ip` and `nft`"
+    );
     let rng = &mut StdRng::seed_from_u64(load.seed);
     let LabManifest { api, token, nodes } =
         LabManifest::start(dir, &cluster.options(load.seed), network.as_ref()).await?;
@@ -44,9 +48,34 @@ pub async fn torture(
         load.recovery_timeout(),
     )?;
     let liars = nodes.iter().filter(|node| node.liar.is_some()).count();
-    let clients = &begin(grid, load, liars, rng).await?;
-    let faults = Faults::new(clients, grid, nodes, network).await?;
+    let mut clients = begin(grid, load, liars, rng).await?;
+    clients.keeps_datasets = cluster.full_stores;
+    if cluster.stalls {
+        clients.add_double_shuffles(liars).await?;
+    }
+    let faults = Faults::new(&clients, grid, nodes, network).await?;
+    tokio::select! {
+        outcome = play_periods(dir, grid, &clients, &faults, cluster, load, rng) => outcome,
+        Err(error) = faults.keep_growing_disks(), if cluster.full_stores => Err(error),
+    }
+}
 
+async fn play_periods(
+    dir: &Path,
+    grid: &GridClient,
+    clients: &Clients<'_>,
+    faults: &Faults<'_>,
+    cluster: &ClusterOptions,
+    load: &LoadOptions,
+    rng: &mut StdRng,
+) -> Result<()> {
+    let is_account_true = async || -> Result<bool> {
+        if !cluster.full_stores {
+            return Ok(true);
+        }
+        faults.tighten_disks(dir).await?;
+        Ok(faults.expect_true_account().await)
+    };
     let mut left = Duration::from_secs(load.seconds);
     let mut healthy = true;
     let mut changes =
@@ -59,12 +88,12 @@ pub async fn torture(
     if cluster.scenarios {
         changes_owed = Scenario::ALL.len();
     }
-    while healthy && (!left.is_zero() || changes_owed > 0) {
+    while healthy && (!left.is_zero() || changes_owed > 0) && is_account_true().await? {
         if let Some(scenario) = scenarios.next().filter(|_| cluster.scenarios) {
             let mut scenario_rng = StdRng::from_rng(rng);
             clients.begin_round();
             let playing = faults.play(scenario, dir, &mut scenario_rng);
-            healthy = under_load(grid, clients, &faults, load, rng, playing).await?
+            healthy = under_load(grid, clients, faults, load, rng, playing).await?
                 && faults.conclude(scenario, dir).await?;
             changes_owed = changes_owed.saturating_sub(1);
             eprintln!("A scenario is done: {scenario:?}");
@@ -75,7 +104,7 @@ pub async fn torture(
         if let Some(change) = changes.next().filter(|_| cluster.changes) {
             let (began, mut change_rng) = (Instant::now(), StdRng::from_rng(rng));
             let changing = faults.change(change, dir, &mut change_rng);
-            healthy = under_load(grid, clients, &faults, load, rng, changing).await?;
+            healthy = under_load(grid, clients, faults, load, rng, changing).await?;
             (left, changes_owed) = (left.saturating_sub(began.elapsed()), changes_owed.saturating_sub(1));
             eprintln!("A change is done: {change:?}");
             if !healthy || left.is_zero() {
@@ -84,15 +113,19 @@ pub async fn torture(
         }
         let length = left.min(FAULT_PERIOD);
         left -= length;
+        let firewalls = if cluster.stalls { Some(faults.firewall_workers(rng).await?) } else { None };
         let (end, mut fault_rng) = (Instant::now() + length, StdRng::from_rng(rng));
         healthy = round(grid, clients, load, end, rng, faults.inject_until(end, &mut fault_rng)).await?;
         for order in faults.refused.take() {
             healthy = healthy && grid.expect(Recovery::Drain, clients.run_to_end(order, rng)).await;
         }
+        if let Some(firewalls) = firewalls {
+            firewalls.heal().await?;
+        }
         faults.restart_crashed_nodes().await?;
         eprintln!("{} of {} s of faults are done", load.seconds - left.as_secs(), load.seconds);
     }
-    if healthy && !load.outage().is_zero() {
+    if healthy && is_account_true().await? && !load.outage().is_zero() {
         let end = Instant::now() + Faults::outages_last(load.outage());
         round(grid, clients, load, end, rng, faults.outages(load.outage())).await?;
     }

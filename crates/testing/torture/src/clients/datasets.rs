@@ -22,7 +22,9 @@ impl Clients<'_> {
             }
         }
         // One that stays only takes room.
-        self.grid.operate(&format!("dataset delete {dataset}")).await.ok();
+        if !self.keeps_datasets {
+            self.grid.operate(&format!("dataset delete {dataset}")).await.ok();
+        }
     }
 
     /// `None` if the job is denied, or has no dataset. The checker reports both.

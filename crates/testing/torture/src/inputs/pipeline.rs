@@ -25,6 +25,7 @@ const PLAIN: PipelineShape = PipelineShape {
     mappers: 2,
     reducers: 2,
     fan_out: 2,
+    shuffles_twice: false,
     traps: false,
     sealed: false,
     form: InputFormat::Words,
@@ -43,6 +44,10 @@ const SHAPES: [PipelineShape; 5] = [
     PipelineShape { traps: true, ..PLAIN },
     PipelineShape { words: 300, sealed: true, ..PLAIN },
 ];
+const DOUBLE_SHUFFLES: [PipelineShape; 2] = [
+    PipelineShape { words: 120_000, mappers: 6, reducers: 4, shuffles_twice: true, ..PLAIN },
+    PipelineShape { shuffles_twice: true, ..PLAIN },
+];
 /// Only a means of asking for a number of auditors. The true share is larger.
 const HOSTILE_SHARE: f64 = 0.05;
 /// One auditor that must be honest, and one more for the draw that replaces it if a fault takes it off the network.
@@ -53,6 +58,8 @@ struct PipelineShape {
     mappers: u64,
     reducers: u64,
     fan_out: u64,
+    /// Every task of the third stage reads from every reducer.
+    shuffles_twice: bool,
     traps: bool,
     /// Every stage has a check of its own, in place of a full audit.
     sealed: bool,
@@ -94,14 +101,28 @@ impl InputFormat {
 pub async fn pipelines(grid: &GridClient, liars: usize, rng: &mut StdRng) -> Result<Vec<JobInput>> {
     fs::write(grid.scratch.join("kernels.wasm"), wat::parse_str(include_str!("kernels.wat"))?)?;
     let mut inputs = Vec::new();
-    for index in 0..SHAPES.len() {
-        inputs.push(make(grid, index, liars, rng).await?);
+    for (index, shape) in SHAPES.iter().enumerate() {
+        inputs.push(make(grid, index, shape, liars, rng).await?);
     }
     Ok(inputs)
 }
 
-async fn make(grid: &GridClient, index: usize, liars: usize, rng: &mut StdRng) -> Result<JobInput> {
-    let shape = &SHAPES[index];
+/// Call it after [`pipelines`], which writes the kernels.
+pub async fn double_shuffles(grid: &GridClient, liars: usize, rng: &mut StdRng) -> Result<Vec<JobInput>> {
+    let mut inputs = Vec::new();
+    for (index, shape) in (SHAPES.len()..).zip(&DOUBLE_SHUFFLES) {
+        inputs.push(make(grid, index, shape, liars, rng).await?);
+    }
+    Ok(inputs)
+}
+
+async fn make(
+    grid: &GridClient,
+    index: usize,
+    shape: &PipelineShape,
+    liars: usize,
+    rng: &mut StdRng,
+) -> Result<JobInput> {
     let path = |kind| grid.scratch.join(format!("pipeline-{index}.{kind}"));
     let contents = shape.form.contents(shape.words, rng);
     let words: Vec<u64> = contents.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
@@ -129,6 +150,8 @@ impl PipelineShape {
         let Self { mappers, reducers, .. } = self;
         let (sums, sum) = (reducers * self.fan_out, if self.traps { "trap" } else { "sum" });
         let seal = if self.sealed { ", seal = 'check'" } else { "" };
+        let edge = if self.shuffles_twice { "all-to-all" } else { "fan-out" };
+        let into_sums = format!(", edge = '{edge}', files = ['sums/{{}}']");
         let stage = |name, function, tasks, more| {
             format!(
                 "{{ name = '{name}', module = 'kernels.wasm', function = '{function}', tasks = {tasks}{more}{seal} }}"
@@ -137,7 +160,7 @@ impl PipelineShape {
         let stages = [
             stage("count", "spread", mappers, ""),
             stage("shuffle", "spread", reducers, ", edge = 'all-to-all'"),
-            stage("graph", sum, &sums, ", edge = 'fan-out', files = ['sums/{}']"),
+            stage("graph", sum, &sums, &into_sums),
             stage("summarize", "sum", &1, ", edge = 'fan-in', files = ['sum']"),
         ];
         let split = match self.form {
@@ -155,7 +178,11 @@ impl PipelineShape {
         let (mut sums, mut total) = (vec![0_u64; (self.reducers * self.fan_out) as usize], 0_u64);
         for once in words.iter().copied().map(stir) {
             let twice = stir(once);
-            let sum = &mut sums[(once % self.reducers * self.fan_out + twice % self.fan_out) as usize];
+            let task = match self.shuffles_twice {
+                true => twice % (self.reducers * self.fan_out),
+                false => once % self.reducers * self.fan_out + twice % self.fan_out,
+            };
+            let sum = &mut sums[task as usize];
             (*sum, total) = (sum.wrapping_add(twice), total.wrapping_add(twice));
         }
         let sums = sums.into_iter().enumerate().map(|(task, sum)| (format!("sums/{task:07}"), sum));
