@@ -13,7 +13,7 @@ so on who the owners are. Nothing but ten minutes' delay kept a search from miss
 Every 30 s, and at once when its disk has refused a write, a notary goes through the copies of input and results that it does not own. For up to 64 files, or one pack, it:
 
 1. marks them as *departing*, in memory;
-2. asks each owner to be a *witness*. That refuses if its own copy is marked, if it is draining, or if its settings are newer. Otherwise it reads the copy through, checks its hash, and syncs its folder;
+2. asks each owner to be a *witness*. That refuses if its own copy is marked, if it is draining, if its settings are newer, or if it shares the asker's folder. Otherwise it reads the copy through, checks its hash, and syncs its folder;
 3. gives up if any notary has newer settings, has restarted or has fallen silent since step 1, or if the ledger says that a backup is open;
 4. deletes those that every owner has, and only then removes the marks.
 
@@ -39,6 +39,7 @@ So *n* good copies remain that no shedding deletes. The argument uses no clock a
 | **Backups** | No deletion passes step 3 while one is open. Of those that passed before it began, take the last marked: its witnesses had their copies before the backup, and keep them until it ends. |
 | **A save of the same object** | A departing copy may be acknowledged, and then deleted. But then *n* others exist, and *n* is at least a quorum. |
 | **Peers of 0.5.0 and 0.6.0** | They do not know the question, so they are no witnesses, and nothing that they own is shed until they are upgraded. They never shed input. They may shed a result on our word while we shed it too; our own witnesses are then all of this release, and remain. |
+| **One folder for several notaries** | Our first version missed that a witness's copy must be another file, and [lost a dataset](bugs/shared-folder-sheds-only-copy.md) to an independent check. A witness now looks for a file that the asker has just made. |
 | **Damage** | A bad copy is no witness, and being asked has it repaired. A disk that fails after its word costs one of *n* copies, as at any other time. |
 
 ## Why no object is called lost because it moved

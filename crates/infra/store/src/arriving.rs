@@ -31,6 +31,10 @@ impl Sending {
         Write(self, key)
     }
 
+    pub fn has(&self, key: Key) -> bool {
+        self.0.lock().unwrap().contains_key(&key)
+    }
+
     pub fn keys(&self) -> Vec<Key> {
         self.0.lock().unwrap().keys().copied().take(KEYS_MAX).collect()
     }

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use assay_commitment::NodeId;
+use assay_commitment::{NodeId, Piece};
 use assay_dataflow::JobId;
 use assay_https::Client;
 use assay_limits::Link;
@@ -27,7 +27,7 @@ use axum::{
 use futures::TryStreamExt;
 use tokio::{
     sync::{Mutex, Notify, Semaphore, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -37,9 +37,10 @@ use crate::{
     holdings::{self, Holdings, HoldingsQuery},
     params::{PING_EVERY, REDIAL_AFTER, SUSPECT_AFTER},
     presence::Presence,
+    surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WITNESS,
-        WRITTEN_OFF, revision,
+        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, RECEIVING, REVISION, SENDING,
+        WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -49,6 +50,8 @@ const REQUESTS_AT_ONCE: usize = 64;
 const BUFFERED_BYTES_MAX: u64 = 10 << 20;
 /// About the most uploads and copies that take turns on a notary's link.
 const STREAMS_ON_LINK_MAX: u64 = 256;
+/// Once over a connection that we kept, and once over a new one.
+const SENDINGS_MAX: usize = 2;
 const PONG_BYTES_MAX: usize = 32;
 /// Room for 1.6 million, which is more than the ledger can list.
 const JOBS_BYTES_MAX: usize = 16 << 20;
@@ -56,10 +59,13 @@ const JOBS_BYTES_MAX: usize = 16 << 20;
 /// Another notary's part of the store, as this notary sees it.
 pub(crate) struct PeerStore {
     pub sending: Sending,
+    /// Its writes to us.
+    pub receiving: Sending,
     peer: Peer,
     /// It is replaced when its connections are found dead.
     clients: watch::Sender<Client>,
     redialling: Mutex<()>,
+    asking_after_a_write: Mutex<()>,
     pub site: usize,
     /// What limits copies to and from it: our link, or within our own site, nothing.
     pub link: Link,
@@ -78,9 +84,11 @@ impl PeerStore {
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
         Self {
             sending: Sending::default(),
+            receiving: Sending::default(),
             peer,
             clients: watch::Sender::new(client),
             redialling: Mutex::default(),
+            asking_after_a_write: Mutex::default(),
             site,
             link,
             turns,
@@ -109,8 +117,18 @@ impl PeerStore {
     }
 
     /// Returns once the object is synced there.
-    pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
+    pub async fn put(self: &Arc<Self>, key: Key, piece: &Piece) -> Result<(), Error> {
         let _write = self.sending.begin(key);
+        for _ in 0..SENDINGS_MAX {
+            if self.send_object(key, Object::from_piece(piece)).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Unavailable("writes do not reach another notary".into()))
+    }
+
+    /// Returns false if the request has gone astray.
+    async fn send_object(self: &Arc<Self>, key: Key, object: Object) -> Result<bool, Error> {
         let (progress, is_taken) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
         let (this, taken, flag) = (self.clone(), progress.clone(), is_taken.clone());
         let chunks = self.link.up.pace(object.chunks).inspect_ok(move |chunk| {
@@ -121,11 +139,34 @@ impl PeerStore {
         let mut request = object_request(Method::PUT, key, Body::from_stream(chunks));
         request.headers_mut().insert(CONTENT_LENGTH, object.bytes.into());
         let client = self.client();
+        let sending = async {
+            tokio::select! {
+                biased;
+                answer = client.send(&self.peer, request) => answer.map(|_| true),
+                () = self.until_astray(key) => Ok(false),
+            }
+        };
         let answer = tokio::select! {
-            answer = self.wait(client.send(&self.peer, request), &progress) => answer,
+            answer = self.wait(Box::pin(sending), &progress) => answer,
             never = self.vouch_for_reading(object.bytes, &progress, &is_taken) => match never {},
         };
-        answer.map(drop).map_err(|failure| Error::about(key, failure))
+        answer.map_err(|failure| Error::about(key, failure))
+    }
+
+    /// A firewall may have forgotten the connection of a slow write, or the link may be full, and then sending it again would
+    /// only fill it further. So the other notary is asked, over a new connection. It is asked twice, in case it has just woken.
+    async fn until_astray(&self, key: Key) {
+        for pause in [SUSPECT_AFTER, PING_EVERY] {
+            sleep(pause).await;
+            let turn = self.asking_after_a_write.lock().await;
+            let answer =
+                timeout(SUSPECT_AFTER, self.client().apart().call(&self.peer, RECEIVING, &key, 1)).await;
+            drop(turn);
+            if !matches!(answer, Ok(Ok(false))) {
+                return pending().await;
+            }
+        }
+        self.forget_connections();
     }
 
     /// Has it fetch the object from `holder`, and returns once it is synced.
@@ -173,8 +214,7 @@ impl PeerStore {
     }
 
     /// Like [`confirm`](Self::confirm), for a copy that it is not about to give up. Releases before 0.7.0 cannot say that, and refuse.
-    pub async fn witness(&self, key: Key) -> Result<u64, Error> {
-        let question = (key, self.own_revision.load(Relaxed));
+    pub async fn witness(&self, question: WitnessQuery) -> Result<u64, Error> {
         Ok(self
             .wait(self.client().call(&self.peer, WITNESS, &question, PONG_BYTES_MAX), &Notify::new())
             .await?)

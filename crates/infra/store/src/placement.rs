@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use assay_commitment::{Hash, NodeId};
+use assay_commitment::{Hash, NodeId, Piece};
 use assay_protocol::{
     Copies,
     placement::{INPUT_COPIES_MIN, score, spread_over_sites},
@@ -55,10 +55,10 @@ impl Location {
         self.peer().map_or(0, |peer| peer.presence.restarts())
     }
 
-    pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+    pub async fn put(&self, key: Key, piece: &Piece) -> Result<(), Error> {
         match self {
-            Self::Local(volume) => volume.put(key, object).await,
-            Self::Remote(peer) => peer.put(key, object).await,
+            Self::Local(volume) => volume.put(key, Object::from_piece(piece)).await,
+            Self::Remote(peer) => peer.put(key, piece).await,
         }
     }
 

@@ -9,6 +9,7 @@
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
 //! | `POST /store/jobs` | The jobs of which it has anything. |
 //! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
+//! | `POST /store/receiving` | Whether the caller's write of an object is under way here. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/witness` | Like `HEAD`, but refused if this notary may be about to give that copy up. |
 //! | `POST /store/departures` | A number that changes whenever it gives up a copy of one of some jobs. |
@@ -40,9 +41,10 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, HoldingsQuery},
     peer::PeerStore,
+    surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind, Pong, REVISION,
-        SENDING, WITNESS, WRITTEN_OFF, revision,
+        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind, Pong, RECEIVING,
+        REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -54,6 +56,7 @@ impl Store {
             .route(HOLDINGS, post(holdings))
             .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
+            .route(RECEIVING, post(receiving))
             .route(FINALIZED, post(finalized))
             .route(WITNESS, post(witness))
             .route(DEPARTURES, post(departures))
@@ -89,7 +92,7 @@ async fn write(
     key: Key,
     request: Request,
 ) -> Result<(), Error> {
-    let bytes = length(request.headers())?;
+    let (bytes, _write) = (length(request.headers())?, store.peer(caller.id)?.receiving.begin(key));
     let body =
         Body::from_stream(store.peer(caller.id)?.link.down.pace(request.into_body().into_data_stream()));
     let incoming = IncomingObject::new(bytes, body);
@@ -154,6 +157,14 @@ async fn sending(State(store): State<Arc<Store>>, caller: Caller, _: Postcard<()
     Postcard(store.peer(caller.id).map(|peer| peer.sending.keys()).unwrap_or_default())
 }
 
+async fn receiving(
+    State(store): State<Arc<Store>>,
+    caller: Caller,
+    Postcard(key): Postcard<Key>,
+) -> Result<Postcard<bool>, Error> {
+    Ok(Postcard(store.peer(caller.id)?.receiving.has(key)))
+}
+
 async fn finalized(
     State(store): State<Arc<Store>>,
     Postcard(job): Postcard<JobId>,
@@ -163,9 +174,9 @@ async fn finalized(
 
 async fn witness(
     State(store): State<Arc<Store>>,
-    Postcard((key, revision)): Postcard<(Key, u64)>,
+    Postcard(query): Postcard<WitnessQuery>,
 ) -> Result<Postcard<u64>, Error> {
-    store.witness(key, revision).await.map(Postcard)
+    store.witness(query).await.map(Postcard)
 }
 
 async fn departures(

@@ -10,11 +10,11 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_commitment::NodeId;
+use assay_commitment::{NodeId, Piece};
 use assay_limits::Link;
 
 use crate::{
-    Error, Key, Object, Store,
+    Error, Key, Store,
     health::ShareState,
     horizon::Horizon,
     peer::{OWN_SITE, PeerStore},
@@ -79,12 +79,12 @@ impl Crossings {
         &self,
         location: Location,
         key: Key,
-        object: Object,
+        piece: Piece,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let crossing = self.0.lock().unwrap().entry(location.site()).or_default().clone();
         async move {
             let Some(peer) = location.peer().filter(|peer| peer.site != OWN_SITE) else {
-                return location.put(key, object).await;
+                return location.put(key, &piece).await;
             };
             let _write = peer.sending.begin(key);
             let mut holder = crossing.lock().await;
@@ -92,10 +92,10 @@ impl Crossings {
                 drop(holder);
                 return match peer.copy_from(key, from).await {
                     copied @ (Ok(()) | Err(Error::Full)) => copied,
-                    Err(_) => location.put(key, object).await,
+                    Err(_) => location.put(key, &piece).await,
                 };
             }
-            let mut sending = pin!(location.put(key, object));
+            let mut sending = pin!(location.put(key, &piece));
             tokio::select! {
                 sent = &mut sending => return sent.inspect(|()| *holder = Some(peer.id())),
                 () = peer.presence.until_silent() => drop(holder),

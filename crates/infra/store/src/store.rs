@@ -256,7 +256,7 @@ impl Store {
         let crossings = Crossings::default();
         let write = |location: Location| {
             let copy = UnfinishedCopy::on(location.clone());
-            let put = crossings.put(location.clone(), key, Object::from_piece(piece));
+            let put = crossings.put(location.clone(), key, piece.clone());
             let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
             async move {
                 if let Err(error) = put.await {

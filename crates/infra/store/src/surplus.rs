@@ -4,12 +4,22 @@
 //! once each of the object's owners, as a *witness*, has read its own back. Notaries may disagree on who the owners are, so it is
 //! [departures](crate::departures) that keep two of them from relying on each other.
 
-use std::{collections::BTreeSet, io, sync::Mutex};
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
+    io,
+    path::PathBuf,
+    sync::Mutex,
+};
 
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream};
-use tokio::time::{Instant, sleep, timeout};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    fs,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
@@ -34,6 +44,16 @@ struct Round<'a> {
     placement: Hash,
     /// The notaries that have failed as witnesses. They are asked first, so that the others read nothing in vain.
     lacking: Mutex<BTreeSet<NodeId>>,
+}
+
+/// What a notary asks of a witness.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct WitnessQuery {
+    key: Key,
+    /// That of the asker's settings.
+    revision: u64,
+    /// It names a file that the asker has put beside its own copy.
+    token: u64,
 }
 
 impl Store {
@@ -111,9 +131,17 @@ impl Store {
         let (departure, peers) =
             (self.volume.departures.begin(copies.iter().map(|it| it.0)), self.peers_now());
         let departing = Vec::from_iter(copies.iter().copied().filter(|&(key, _)| departure.has(key)));
-        let confirm = |(key, bytes)| self.is_with_owners(key, bytes, round).map(move |is| is.then_some(key));
+        let (token, revision) = (RandomState::new().hash_one(()), self.revision);
+        let token_file = self.token_file(copies[0].0, token);
+        fs::File::create(&token_file).await?;
+        let confirm = |(key, bytes)| {
+            self.is_with_owners(WitnessQuery { key, revision, token }, bytes, round)
+                .map(move |is| is.then_some(key))
+        };
         let confirmed: Vec<_> =
             stream::iter(departing).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).collect().await;
+        // It fails if the file has not been there throughout.
+        fs::remove_file(token_file).await?;
         let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
         // In this order: a backup that begins later saves the owners' copies.
         if moved.is_empty()
@@ -151,15 +179,15 @@ impl Store {
         Ok(self.peers.iter().any(|peer| peer.is_ahead()))
     }
 
-    async fn is_with_owners(&self, key: Key, bytes: u64, round: &Round<'_>) -> bool {
-        let mut owners = self.writable(key.name);
-        owners.truncate(self.copies(key.kind));
+    async fn is_with_owners(&self, query: WitnessQuery, bytes: u64, round: &Round<'_>) -> bool {
+        let mut owners = self.writable(query.key.name);
+        owners.truncate(self.copies(query.key.kind));
         owners.sort_by_cached_key(|owner| {
             owner.peer().map(|peer| !round.lacking.lock().unwrap().contains(&peer.id()))
         });
         for owner in owners {
             let Some(peer) = owner.peer() else { return false };
-            if peer.is_silent() || peer.witness(key).await != Ok(bytes) {
+            if peer.is_silent() || peer.witness(query).await != Ok(bytes) {
                 round.lacking.lock().unwrap().insert(peer.id());
                 return false;
             }
@@ -167,16 +195,34 @@ impl Store {
         true
     }
 
-    /// The size of our copy, for a notary with settings of this `revision` that will delete its own on the strength of it.
-    pub(crate) async fn witness(&self, key: Key, revision: u64) -> Result<u64, Error> {
+    /// The size of our copy, for a notary that will delete its own on the strength of it.
+    pub(crate) async fn witness(
+        &self,
+        WitnessQuery { key, revision, token }: WitnessQuery,
+    ) -> Result<u64, Error> {
         if revision < self.revision || self.draining.contains(&self.me) {
             return Err(Error::Unavailable(OLD_SETTINGS.into()));
+        }
+        if fs::try_exists(self.token_file(key, token)).await? {
+            let why =
+                "two notaries keep their stores in one folder, so their copies are one: give each its own";
+            tracing::error!(why);
+            return Err(Error::Unavailable(why.into()));
         }
         // Before the read: a departure that is not marked now has either ended, or will begin after the asker's.
         if self.volume.departures.has(key) {
             return Err(Error::Unavailable(format!("{key} is being given up here too")));
         }
         self.volume.confirm(key).await
+    }
+
+    /// A witness that sees the asker's file would read the very copy that is to be deleted. It is named like an unfinished write,
+    /// so that a start removes it.
+    fn token_file(&self, beside: Key, token: u64) -> PathBuf {
+        self.volume
+            .file(beside)
+            .expect("a store with peers is on a disk")
+            .with_file_name(format!("departing#{token}"))
     }
 }
 
@@ -217,6 +263,17 @@ mod tests {
         fn is_contested(&self) -> BoxFuture<'_, bool> {
             pending().boxed()
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_round_begins_at_once_when_room_is_wanted() {
+        let keys: Vec<_> = (0..3).map(|seed| SecretKey::from_bytes([seed; 32])).collect();
+        let peers: Vec<_> = keys.iter().map(|key| Peer::open(key.id(), Vec::new())).collect();
+        let (dir, ledger) = (tempfile::tempdir().unwrap(), SilentLedger::default());
+        let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+        store.shed_soon();
+        timeout(SHED_REST_MIN, store.keep_shedding(&ledger)).await.unwrap_err();
+        assert!(ledger.0.load(Relaxed));
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,6 +16,8 @@ pub(crate) const JOBS: &str = "/store/jobs";
 
 pub(crate) const SENDING: &str = "/store/sending";
 
+pub(crate) const RECEIVING: &str = "/store/receiving";
+
 pub(crate) const FINALIZED: &str = "/store/finalized";
 
 pub(crate) const WITNESS: &str = "/store/witness";

@@ -78,16 +78,6 @@ fn honest_pipeline_spends_its_caps() {
 }
 
 #[test]
-fn stand_in_copies_deadlock_job() {
-    expect_failure("stand-in-copies-deadlock-job", "within its claim");
-}
-
-#[test]
-fn growth_keeps_dataset_copies() {
-    expect_failure("growth-keeps-dataset-copies", "within its claim");
-}
-
-#[test]
 fn fetched_pieces_outlive_job() {
     expect_failure("fetched-pieces-outlive-job", "still has");
 }

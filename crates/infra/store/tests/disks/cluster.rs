@@ -134,6 +134,8 @@ impl World {
         let link = self.links.lock().unwrap().get(&at).cloned();
         let response = match link {
             Some(Link::Up(routes)) => routes.oneshot(request).await.ok(),
+            // A write that a test holds up has arrived, however long that takes.
+            Some(_) if request.uri().path() == "/store/receiving" => None,
             Some(Link::Holding(path, routes)) if !request.uri().path().starts_with(path) => {
                 routes.oneshot(request).await.ok()
             }

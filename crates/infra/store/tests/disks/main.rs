@@ -174,9 +174,7 @@ async fn a_confirmation_gets_past_connections_that_were_dropped_in_silence() {
     assert!(asker.is_saved(JOB, Kind::Result, piece.name()).await, "no new connection was tried");
 }
 
-/// Expected to fail: see journal/bugs/write-waits-on-dropped-connections.md.
 #[tokio::test]
-#[should_panic(expected = "no new connection was tried")]
 async fn a_write_gets_past_connections_that_were_dropped_in_silence() {
     let (cluster, absent) = (Cluster::of(3), Kind::Result.key(JOB, Hash::of(b"absent")));
     assert_eq!(cluster.node(0).load(absent).await, Err(Error::Missing(absent)));

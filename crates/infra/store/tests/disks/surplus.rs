@@ -210,3 +210,16 @@ async fn a_part_that_moves_during_a_search_is_not_called_lost() {
         assert!(!is_called_lost.await.unwrap(), "in a survey: {is_survey}");
     }
 }
+
+#[cfg(unix)]
+#[tokio::test]
+async fn notaries_that_share_one_folder_do_not_delete_its_only_copy() {
+    let (mut cluster, key) = with_a_stand_in(20_000).await;
+    for at in 0..2 {
+        cluster.destroy(at);
+        std::os::unix::fs::symlink(cluster.dir(2), cluster.dir(at)).unwrap();
+        cluster.start(at);
+    }
+    assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(false));
+    assert!(cluster.path(2, key).exists());
+}

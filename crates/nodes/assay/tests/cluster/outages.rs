@@ -190,3 +190,22 @@ fn two_of_four_notaries_go_on_when_the_others_fall_silent() {
     }
     silent.iter().for_each(|notary| cluster.kill(&notary.name));
 }
+
+#[test]
+fn the_copies_that_stood_in_for_a_notary_go_once_it_is_back() {
+    let (mut cluster, reads) = (cluster("--workers 0"), Reads::new("1M", 1));
+    cluster.kill("notary-2");
+    reads.submit(&cluster, "--mappers 32");
+    let parts = |cluster: &Cluster| {
+        let keys =
+            cluster.nodes(Role::Notary).flat_map(|node| assay_store::inventory(&node.dir.join("store")));
+        Vec::from_iter(keys.filter(|key| key.kind == assay_store::Kind::Input))
+    };
+    let saved = parts(&cluster);
+    cluster.restart("notary-2").and_then(|()| cluster.await_trusted()).unwrap();
+    let has_two_of_each = || {
+        let now = parts(&cluster);
+        Ok(saved.iter().all(|part| now.iter().filter(|&it| it == part).count() == 2).then_some(()))
+    };
+    until("the surplus copies to go", TIMEOUT, has_two_of_each).unwrap();
+}

@@ -1,0 +1,9 @@
+# Notaries whose stores were one folder deleted all input
+
+- **Found by** an independent check of [shedding](../shedding-surplus-copies.md), which caused it. No release had it.
+- **How it showed:** Each notary's `store` was a link to the same folder. After 30 s all 32 parts of a confirmed dataset were gone.
+- **Cause:** The argument for shedding took another notary's copy to be another file. Both owners read back the very file that the third then deleted.
+- **Fix:** A notary first puts a file with a random name beside its copies, and names it in its question. A witness that sees that file refuses, and logs an error. The name is new each time, so no cache of absent names has it.
+  Comparing inodes and times would not do, since two fresh disks can give the same. Refusing to start would stop a grid that had run like that so far.
+- **Test:** `notaries_that_share_one_folder_do_not_delete_its_only_copy`.
+- **Cost:** One empty file for each batch. Such a grid still has one real copy where its status counts several.
