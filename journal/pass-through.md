@@ -21,7 +21,7 @@ The notary reads only the capability, and tells the holder whose request it is. 
   Queued requests take none, or a grid without UDP would need gigabytes.
 - **Bytes.** Notaries know no accounts. They report each worker's bytes four times a second, and the leader answers with those whose account is over its cap. A request also counts as a dial, since it may cost a summons.
   The old caps were checked before a copy began. This one can be passed by what a link carries until the answer comes, and by more while there is no leader.
-- **Both ends pay,** since the notary cannot tell who is at fault. So a hostile account can use up as much of others' caps as it has itself. Those then seem slow, and their work is redone.
+- **Both ends paid** at first, so a hostile account could use up others' caps. [Now the reader does](caps-follow-assignments.md), within what it was assigned.
 
 ## When a reader goes this way
 If the two NATs' kinds rule a dial out, or for a minute after one has failed. All readers choose a holder's notary alike, and another after a failure. The leader no longer hears of failed dials.
