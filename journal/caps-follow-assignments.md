@@ -21,10 +21,10 @@ We built only the last.
 | Count by pairs. | It would tell an inflated output's reader from a greedy one. But 150 homes have 22,000 pairs, to report four times a second. |
 | **Count by assignments.** | |
 
-| One run each, on a busy machine | Before | After | With UDP |
+| On a busy machine | Before | After | With UDP |
 |---|---|---|---|
-| A sweep of 240 MB on four accounts | 93 s to over 200 | 7 s | 7 s |
-| Five audited shuffles on twelve | Over 245 s | 20 s | 22 s |
+| A sweep of 240 MB on four accounts | 93 s to over 200 | 6 to 8 s | 7 s |
+| Five audited shuffles on twelve | Over 245 s | 20 to 36 s | 22 s |
 
 ## What is left
 - A liar can use up one reader's margin with an inflated piece before it is stopped itself. That takes a signed lie, and so its account.
