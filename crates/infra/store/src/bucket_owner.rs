@@ -11,10 +11,28 @@ use crate::{OpenError, Store};
 const PREFIX: &str = "GRID-";
 
 impl Store {
+    /// Gives a bucket that has lost its stamp, and names no other grid, the stamp of its backup. It could not be opened otherwise, to
+    /// put back the rest.
+    pub async fn put_back_stamp(&self, grid: NodeId, saved: Vec<u8>) -> Result<(), OpenError> {
+        let names = self.volume.first_listed(PREFIX).await?;
+        if names.iter().all(|name| name.location == name_of(grid))
+            && !self.volume.jobs().await?.is_empty()
+            && self.volume.read_stamp().await?.is_none()
+        {
+            tracing::warn!("the bucket has lost its stamp, and gets that of the backup");
+            self.volume
+                .objects
+                .put(&stamp::FILE_NAME.into(), saved.into())
+                .await
+                .map_err(crate::Error::from)?;
+        }
+        Ok(())
+    }
+
     /// Fails if the bucket is another grid's. One that names no grid is taken to be ours, unless its jobs are in a format from
     /// before this grid's `first_format`. Call it before [`check_format`](Self::check_format).
     pub async fn claim_bucket(&self, grid: NodeId, first_format: Option<u32>) -> Result<(), OpenError> {
-        let (ours, names) = (Path::from(format!("{PREFIX}{grid}")), self.volume.first_listed(PREFIX).await?);
+        let (ours, names) = (name_of(grid), self.volume.first_listed(PREFIX).await?);
         if names.iter().any(|name| name.location == ours) {
             return Ok(());
         }
@@ -29,4 +47,8 @@ impl Store {
         }
         Ok(())
     }
+}
+
+fn name_of(grid: NodeId) -> Path {
+    Path::from(format!("{PREFIX}{grid}"))
 }

@@ -15,7 +15,7 @@ use anyhow::ensure;
 use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
-use assay_protocol::{Member, Roster, StorageState, stamp};
+use assay_protocol::{Member, Roster, StorageState};
 use assay_raft::recovery::LogPosition;
 use tokio::task::spawn_blocking;
 
@@ -31,8 +31,6 @@ const ID_NAME: &str = "BACKUP";
 /// In the copy: what its ledger relies on in the store. The ledger may have let go of that by the time that the store is saved.
 const NEEDS_NAME: &str = "NEEDS";
 const RESTORED_NAME: &str = "RESTORED";
-/// What a coordinator keeps in its folder beside Raft's files.
-const LABELS: [&str; 3] = [stamp::FILE_NAME, "GRID", OwnIncarnation::FILE_NAME];
 
 /// The folder in which the coordinator of `dir` has set its ledger aside, and the id of the backup that this is for.
 pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
@@ -93,7 +91,7 @@ pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
 pub fn check_ledger_copy(copy: &Path) -> anyhow::Result<()> {
     assay_raft::check_copy(copy).map(drop).map_err(|why| {
         anyhow::anyhow!(
-            "the ledger in {} cannot be read back: {why}. Keep your earlier backup, check this disk, and begin a new backup",
+            "the ledger in {} cannot be read back: {why}. Keep your earlier backup, check this disk and the room in the temporary folder, and begin a new backup",
             copy.display()
         )
     })
@@ -183,11 +181,13 @@ async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
     let needs: Vec<_> = shared
         .replica
         .peek(|ledger| ledger.stored_jobs().map(|(job, _)| (job, ledger.storage_state(job))).collect());
+    let (grid, format) = (shared.config.roster.first_key(), shared.replica.peek(|ledger| ledger.format()));
+    let incarnation = shared.replica.incarnation().get().cloned();
     let finish = move || {
         fs::write(draft.join(NEEDS_NAME), postcard::to_stdvec(&needs).map_err(io::Error::other)?)?;
-        for label in LABELS.into_iter().filter(|label| dir.join(label).exists()) {
-            fs::copy(dir.join(label), draft.join(label))?;
-        }
+        // The folder's own labels may have been lost since the start, and `restore` would refuse a copy without them.
+        folder_format::label(&draft, grid, format).map_err(io::Error::other)?;
+        incarnation.iter().try_for_each(|name| OwnIncarnation::write(&draft, name))?;
         fs::write(draft.join(ID_NAME), format!("{id}\n"))?;
         for file in fs::read_dir(&draft)? {
             File::options().append(true).open(file?.path())?.sync_all()?;

@@ -42,6 +42,12 @@ pub(crate) fn check(config: &Config) -> anyhow::Result<u32> {
     checked().with_context(|| format!("cannot use {}", dir.display()))
 }
 
+/// Says whose ledger a new folder has, and in which format.
+pub(crate) fn label(dir: &Path, grid: NodeId, format: u32) -> anyhow::Result<()> {
+    claim(dir, grid)?;
+    Ok(write(dir, format.max(OLDEST_WRITTEN_FORMAT))?)
+}
+
 /// A folder that names no grid is new, or of release 0.3, or its name is damaged. It is taken to be ours.
 fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
     let parse = |bytes: Vec<u8>| {

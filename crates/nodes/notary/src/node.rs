@@ -261,6 +261,14 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
         let store = Store::in_bucket(bucket, config.key.id()).await?;
         let roster = &config.roster;
+        let saved_stamp =
+            config.dir.join(Config::INCOMING).join("bucket").join(assay_protocol::stamp::FILE_NAME);
+        if saved_stamp.exists() {
+            store
+                .put_back_stamp(roster.first_key(), fs::read(saved_stamp)?)
+                .await
+                .context("cannot use the store")?;
+        }
         store.claim_bucket(roster.first_key(), config.first_format).await.context("cannot use the store")?;
         return Ok(store.shared_with(&config.key, &roster.notaries).at_revision(roster.changes.revision));
     }

@@ -49,7 +49,7 @@ pub use fair_cpu::FairCpu;
 pub use fault_hooks::{FaultHooks, ServingBehaviour, TransferDirection};
 pub use kernel::KernelOutcome;
 pub use node::RunnerNode;
-pub use output_store::{HeldOutput, delete_job_data};
+pub use output_store::{HeldOutput, check_job_folders, delete_job_data};
 pub use peers::{CLOCK_PATH, Peers};
 pub use role::{LocalStore, Role};
 pub use runner::{Runner, RunnerStatus, release};

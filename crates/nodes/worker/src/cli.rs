@@ -160,6 +160,7 @@ pub async fn run(
         }
         Command::Uninstall(dir) => uninstall(&dir).await?,
         Command::Start(dir) => {
+            assay_runner::check_job_folders(dir.folder()?.path())?;
             control::start(&dir.folder()?).await?;
             eprintln!(
                 "The worker is running in the background. `assay worker status` says what it is doing."

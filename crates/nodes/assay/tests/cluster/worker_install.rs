@@ -273,3 +273,12 @@ fn a_command_that_misses_the_installed_workers_folder_fails_and_names_it() {
     assert!(worker("uninstall", &mistyped).unwrap_err().to_string().contains("no worker has run in"));
     without_dir("worker uninstall").unwrap();
 }
+
+#[test]
+fn start_refuses_a_worker_whose_shelf_is_a_link() {
+    let user = User::new(false);
+    ["start", "stop"].iter().for_each(|verb| _ = user.tells_worker(verb));
+    std::os::unix::fs::symlink("elsewhere", user.dir().join("shelf")).unwrap();
+    let said = user.runs(assay().command(["worker", "start"])).unwrap_err().to_string();
+    assert!(said.contains("shelf is a link"), "{said}");
+}

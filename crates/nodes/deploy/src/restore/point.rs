@@ -75,7 +75,10 @@ fn digest(text: &str) -> u16 {
 #[test]
 fn only_a_ledger_of_a_later_backup_would_undo_a_restore() {
     let point = |backup, term, index| {
-        RestorePoint::of(SavedLedger { backup, end: LogPosition { term, index } }, &Incarnation::first())
+        RestorePoint::of(
+            SavedLedger { backup, end: LogPosition { term, index }, has_one_voter: false },
+            &Incarnation::first(),
+        )
     };
     for (first, other, fit) in [
         (point(Some(1), 5, 100), point(Some(1), 6, 103), Fit::Follows),

@@ -39,7 +39,7 @@ use self::{
 pub use self::{
     input_cache::{Arrival, InputCache},
     output::{HeldOutput, JobOutputs},
-    own_files::delete_job_data,
+    own_files::{check_job_folders, delete_job_data},
     writer::OutputWriter,
 };
 use crate::{Limits, error::StepError, programs::ProgramCache};

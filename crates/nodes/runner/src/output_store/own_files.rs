@@ -45,8 +45,13 @@ pub fn delete_job_data(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Fails if a runner would refuse its folders in `dir`.
+pub fn check_job_folders(dir: &Path) -> io::Result<()> {
+    ["scratch", "shelf"].iter().try_for_each(|name| refuse_link(&dir.join(name)))
+}
+
 /// Behind a link even our kinds of name may be another program's, or another worker's.
-fn files(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+fn refuse_link(folder: &Path) -> io::Result<()> {
     if folder.is_symlink() {
         return Err(io::Error::other(format!(
             "{} is a link, and assay deletes files in that folder. Remove the link. To use another disk, move the whole of {} there",
@@ -54,6 +59,11 @@ fn files(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
             folder.parent().unwrap_or(folder).display()
         )));
     }
+    Ok(())
+}
+
+fn files(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    refuse_link(folder)?;
     fs::create_dir_all(folder)?;
     let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
