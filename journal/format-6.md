@@ -6,12 +6,12 @@
 
 | Rule | Before activation |
 |---|---|
-| Margins for [sites](bugs/two-sites-grant-too-much.md) and [large parts](bugs/few-parts-grant-too-much.md) | Open. |
+| Margins for [sites](bugs/two-sites-grant-too-much.md), [large parts](bugs/few-parts-grant-too-much.md) and [large outputs](bugs/large-output-grants-too-much.md) | Open. |
 | [A backup keeps its room](bugs/open-backup-grants-held-room.md) | Open. For a backup that spans the activation, notaries count what it had spared. |
 | [The queue](door-queue.md), and [claims that go with their disk](bugs/claim-outlives-its-disk.md) | Open. |
 | [Only a deletion erases a failed job's dataset](bugs/expired-upload-erases-dataset.md) | Open. The migration finds those that were deleted earlier. |
 | [A copied dataset outlasts its job](bugs/dataset-expires-under-its-job.md) | Open. |
-| [A job from before any measure waits](bugs/upgraded-job-fails-for-filled-disk.md) | Upgraded coordinators do not log its refusal. |
+| [A job from before any measure waits](bugs/upgraded-job-fails-for-filled-disk.md) | It fails, and keeps its input. |
 | Sizes of 1 PiB and more are refused | They saturate. |
 
 A dataset's squared part sizes are in no snapshot. They are worked out when one is read, and the fuzzer checks that this agrees with the running sums. Leaving them out of the new tables too [made replicas differ](bugs/restart-in-backup-splits-ledger.md).

@@ -67,7 +67,7 @@ impl Ledger {
 
     pub(crate) fn end_backup(&mut self, id: u64) -> Outcome {
         if self.backup.take_if(|backup| backup.id == id).is_some() {
-            self.added.held = Default::default();
+            self.release_held();
         }
         Outcome::Done
     }

@@ -204,8 +204,8 @@ pub enum Command {
         /// The fuel that its worker says it has used, if it has said.
         fuel: Option<std::time::Duration>,
     },
-    /// As [`Measured`](Self::Measured), with the first notary of that one's site.
-    MeasuredAt(Box<StoreMeasure>, NodeId),
+    /// As [`Measured`](Self::Measured), with what format 6 adds.
+    MeasuredAt(Box<StoreMeasure>, crate::DiskFacts),
     /// Gives an upload that waits for room a place in the queue, or renews that.
     Wait(Box<crate::Waiter>),
 }

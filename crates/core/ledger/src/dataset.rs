@@ -99,8 +99,10 @@ impl Sums {
 impl Contents {
     fn unevenness(&self) -> u64 {
         match self {
-            Self::Uploading(upload) => unevenness(&upload.pieces, 0),
-            Self::Input(input) => unevenness(BTreeSet::from_iter(input.parts.iter()), 0),
+            Self::Uploading(upload) => unevenness(upload.pieces.iter().map(|it| it.bytes), 0),
+            Self::Input(input) => {
+                unevenness(BTreeSet::from_iter(input.parts.iter()).iter().map(|it| it.bytes), 0)
+            }
             Self::Outputs | Self::Result { .. } => 0,
         }
     }

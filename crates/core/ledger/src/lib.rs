@@ -71,7 +71,7 @@ pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, T
 pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
-pub use room::{Room, RoomWait, StoreMeasure, Waiter, scratch_bytes};
+pub use room::{DiskFacts, Room, RoomWait, StoreMeasure, Waiter, scratch_bytes};
 pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
@@ -151,7 +151,7 @@ impl Ledger {
             Command::Begin(upload, terms) => self.open(*upload, terms).unwrap_or_else(Outcome::Refused),
             Command::Measured(measure) => self.record_measure(measure, None),
             Command::MeasuredAt(..) if self.format() < 6 => Outcome::Stale,
-            Command::MeasuredAt(measure, site) => self.record_measure(*measure, Some(site)),
+            Command::MeasuredAt(measure, facts) => self.record_measure(*measure, Some(facts)),
             Command::Wait(waiter) => self.wait(*waiter),
             Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
             Command::Unrunnable(jobs) => {

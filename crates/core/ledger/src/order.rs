@@ -233,12 +233,18 @@ impl Ledger {
         let upload = match action {
             Action::Begin(upload, _) => upload,
             Action::Submit(submission) => {
-                &self.open_upload(submission.job).ok().filter(|(_, it)| !it.has_claim)?.1.upload
+                &self
+                    .open_upload(submission.job)
+                    .ok()
+                    .filter(|(_, it)| !it.has_claim || self.room().free_bytes.is_some_and(|free| free <= 0))?
+                    .1
+                    .upload
             }
             _ => return None,
         };
         let mut trial = self.clone();
         match trial.act(action.clone(), &mut Vec::new()) {
+            Outcome::Refused(refusal @ Refusal::NoRoom { .. }) => Some((refusal, None)),
             Outcome::Refused(refusal) if refusal.is_for_now() => {
                 Some((refusal, self.due_place(upload, &trial)))
             }

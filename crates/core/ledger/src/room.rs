@@ -13,12 +13,12 @@
 mod claim;
 mod door;
 mod held;
+mod large_outputs;
 mod queue;
 mod stores;
 
 use std::collections::BTreeMap;
 
-use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
 use assay_protocol::{DISK_BLOCK_BYTES, INLINE_PIECES_MAX, in_whole_blocks};
 use serde::{Deserialize, Serialize};
@@ -26,13 +26,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     claim::Claim,
     held::HeldForBackup,
+    large_outputs::LargeOutputs,
     queue::Queue,
     stores::{Placements, Stores},
 };
 pub use self::{
     claim::RoomWait,
     queue::Waiter,
-    stores::{StoreMeasure, scratch_bytes},
+    stores::{DiskFacts, StoreMeasure, scratch_bytes},
 };
 use crate::{Ledger, dataset::DatasetId};
 
@@ -114,7 +115,10 @@ impl Ledger {
         Room {
             kept_bytes: lasting_bytes.saturating_add(self.added.held.total().bytes()),
             granted_bytes: self.datasets.total().grant.bytes().saturating_sub(lasting_bytes),
-            free_bytes: self.stores.capacity().map(|capacity| self.spare(capacity, self.taken())),
+            free_bytes: self.stores.capacity().map(|capacity| {
+                let least = self.spare(capacity, self.taken()).min(0);
+                self.spare_at_door(capacity, self.taken()).max(least)
+            }),
         }
     }
 
@@ -146,9 +150,9 @@ impl Ledger {
     }
 }
 
-/// The sum of the squares of these parts' sizes in blocks. The variance of what hashing puts on one disk is in proportion to it.
-pub(crate) fn unevenness<'a>(parts: impl IntoIterator<Item = &'a PieceRef>, so_far: u64) -> u64 {
-    let squares = parts.into_iter().map(|part| (part.bytes / DISK_BLOCK_BYTES).saturating_pow(2));
+/// The sum of the squares of these objects' sizes in blocks. The variance of what hashing puts on one disk is in proportion to it.
+pub(crate) fn unevenness(sizes: impl IntoIterator<Item = u64>, so_far: u64) -> u64 {
+    let squares = sizes.into_iter().map(|bytes| (bytes / DISK_BLOCK_BYTES).saturating_pow(2));
     squares.fold(so_far, u64::saturating_add).min(GRANT_BYTES_MAX)
 }
 

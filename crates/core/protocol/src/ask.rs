@@ -110,6 +110,8 @@ pub enum Ask {
         written_off: Option<NodeId>,
         /// The first notary of its site.
         site: NodeId,
+        /// What the disk would hold without any other program's files.
+        empty_bytes: u64,
     },
     /// Notaries only, from format 6: the most that a disk should hold of each job. Read linearizably.
     Grants,

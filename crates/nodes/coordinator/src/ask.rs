@@ -130,7 +130,9 @@ async fn answer(
         // The format never falls, so an old answer only delays a migration.
         (Requester::Notary(_), Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
         (Requester::Notary(_), Ask::Charge { upload, piece }) => room::charge(shared, upload, piece).await,
-        (Requester::Notary(_), Ask::Grow { job, task, bytes }) => room::grow(shared, job, task, bytes).await,
+        (Requester::Notary(_), Ask::Grow { job, task, bytes }) => {
+            room::grant(shared, Command::Grow { job, task, bytes, at: unix_time() }).await
+        }
         (Requester::Notary(_), Ask::Measured { .. } | Ask::MeasuredAt { .. })
             if !replica.health().is_ready() =>
         {
@@ -139,8 +141,19 @@ async fn answer(
         (Requester::Notary(notary), Ask::Measured { disk_bytes, copies, written_off }) => {
             room::record_measure(shared, notary, disk_bytes, copies, written_off, None).await
         }
-        (Requester::Notary(notary), Ask::MeasuredAt { disk_bytes, copies, written_off, site }) => {
-            room::record_measure(shared, notary, Some(disk_bytes), copies, written_off, Some(site)).await
+        (
+            Requester::Notary(notary),
+            Ask::MeasuredAt { disk_bytes, copies, written_off, site, empty_bytes },
+        ) => {
+            room::record_measure(
+                shared,
+                notary,
+                Some(disk_bytes),
+                copies,
+                written_off,
+                Some(assay_ledger::DiskFacts { site, empty_bytes }),
+            )
+            .await
         }
         (Requester::Notary(_), Ask::Grants) => {
             Reply::Grants(replica.read(|ledger| ledger.grants().into_iter().collect()).await?)

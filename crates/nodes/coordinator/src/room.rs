@@ -1,11 +1,11 @@
 //! Passes on what notaries say and ask about room in the store. The ledger decides.
 
 use assay_commitment::{NodeId, PieceRef};
-use assay_dataflow::{JobId, TaskId};
-use assay_ledger::{Command, Outcome, Refusal, StoreMeasure};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, DiskFacts, Outcome, Refusal, StoreMeasure};
 use assay_protocol::{Copies, Denial, Reply};
 
-use crate::shared::{Shared, unix_time};
+use crate::shared::Shared;
 
 /// A notary that starts names every part that it holds of an open upload, and few of those are news.
 pub(crate) async fn charge(shared: &Shared, upload: JobId, piece: PieceRef) -> Reply {
@@ -18,15 +18,8 @@ pub(crate) async fn charge(shared: &Shared, upload: JobId, piece: PieceRef) -> R
     grant(shared, Command::Charge { upload, piece }).await
 }
 
-pub(crate) async fn grow(shared: &Shared, job: JobId, task: TaskId, bytes: u64) -> Reply {
-    match shared.replica.peek(|ledger| ledger.check_growth(job, task, bytes)) {
-        Ok(()) => grant(shared, Command::Grow { job, task, bytes, at: unix_time() }).await,
-        Err(taken) => Reply::Granted(Err(Denial::ForNow(taken.to_string()))),
-    }
-}
-
 /// Logs a request for room.
-async fn grant(shared: &Shared, command: Command) -> Reply {
+pub(crate) async fn grant(shared: &Shared, command: Command) -> Reply {
     match shared.replica.propose(command).await {
         Ok(Outcome::Done) => Reply::Granted(Ok(())),
         Ok(Outcome::Refused(taken)) if taken.is_for_now() => {
@@ -45,7 +38,7 @@ pub(crate) async fn record_measure(
     disk_bytes: Option<u64>,
     copies: Copies,
     written_off: Option<NodeId>,
-    site: Option<NodeId>,
+    facts: Option<DiskFacts>,
 ) -> Reply {
     let roster = shared.newest_roster.get();
     let is_staying = |node| roster.is_notary(node) && !roster.is_draining(node);
@@ -58,7 +51,8 @@ pub(crate) async fn record_measure(
         let gone =
             ledger.measured_notaries().filter(|&node| !is_staying(node) || Some(node) == dead).collect();
         let disk_bytes = disk_bytes.filter(|_| is_staying(notary));
-        ledger.news_of(StoreMeasure { notary: left_behind.unwrap_or(notary), disk_bytes, copies, gone }, site)
+        ledger
+            .news_of(StoreMeasure { notary: left_behind.unwrap_or(notary), disk_bytes, copies, gone }, facts)
     });
     let Some(command) = news else { return Reply::Noted };
     let logged = shared.replica.propose(command).await;

@@ -89,10 +89,15 @@ impl Notary {
     async fn report_measure(&self, disk_bytes: Option<u64>) -> bool {
         let (copies, written_off) =
             (self.store.all_copies(), self.store.written_off().choose(&mut rand::rng()));
-        let ask = match disk_bytes {
-            Some(disk_bytes) if self.store.format() >= 6 => {
-                Ask::MeasuredAt { disk_bytes, copies, written_off, site: self.store.first_of_site() }
-            }
+        let empty_bytes = self.store.disk_reserve().and_then(|disk| disk.usable_bytes().ok());
+        let ask = match disk_bytes.zip(empty_bytes) {
+            Some((disk_bytes, empty_bytes)) if self.store.format() >= 6 => Ask::MeasuredAt {
+                disk_bytes,
+                copies,
+                written_off,
+                site: self.store.first_of_site(),
+                empty_bytes,
+            },
             _ => Ask::Measured { disk_bytes, copies, written_off },
         };
         self.store.withdrawal() == Some(Withdrawal::StoreLeft) || self.asker.ask(&ask).await.is_ok()

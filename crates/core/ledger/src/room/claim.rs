@@ -33,12 +33,6 @@ pub(crate) struct Claim {
     wanted: Option<Want>,
 }
 
-impl Claim {
-    pub fn used_bytes(&self) -> u64 {
-        self.used
-    }
-}
-
 /// A proven output that has no room yet.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Want {
@@ -77,6 +71,16 @@ impl Job {
     /// Whether it has outgrown its claim, and there is no more room yet.
     pub fn waits_for_room(&self) -> bool {
         self.claim.wanted.is_some()
+    }
+
+    /// About how much it has stored besides its input. Shares that no task has used do not count.
+    pub(super) fn written_bytes(&self) -> u64 {
+        let Claim { share, ref asked, asked_bytes, used, .. } = self.claim;
+        let tasks = self.over_stored_stages(|stage| self.pipeline.stage(stage).tasks.into());
+        let shares = share.saturating_mul(tasks.saturating_sub(asked.len() as u64));
+        let unasked =
+            self.over_stored_stages(|stage| self.counts(stage).held_bytes).saturating_sub(asked_bytes);
+        used.saturating_sub(shares.saturating_sub(unasked))
     }
 
     /// Adds up a figure of each stage whose outputs are stored.
@@ -120,29 +124,27 @@ impl Ledger {
         let fits = |capacity| self.spare_beside(self.datasets.total().grant, capacity, job, want) >= 0;
         Some(if !self.added.held.is_empty() && self.stores.capacity().is_some_and(fits) {
             RoomWait::Backup
-        } else if job.claim.promised_on.map_or(self.format() >= 6, fits) {
-            // Without a measure from back then, nothing shows that the stores have not shrunk.
+        } else if job.claim.promised_on.map_or_else(|| self.would_fit_empty_disks(job, want), fits) {
             RoomWait::ShrunkenStores
         } else {
             RoomWait::OtherJobs
         })
     }
 
-    /// Formats 4 and 5 fail a job from before the first measure as soon as it lacks room. So there, such a refusal must not be logged.
-    pub fn check_growth(&self, id: JobId, task: TaskId, bytes: u64) -> Result<(), Refusal> {
-        let is_exposed =
-            self.format() < 6 && self.running_job(id).is_some_and(|job| job.claim.promised_on.is_none());
-        match is_exposed.then(|| self.clone().grow(id, (task, bytes), 0, &mut Vec::new())) {
-            Some(Outcome::Refused(refusal)) => Err(refusal),
-            _ => Ok(()),
-        }
+    /// With no measure from a job's time, any other program's file may be newer than the job.
+    fn would_fit_empty_disks(&self, job: &Job, want: Want) -> bool {
+        let taken = self
+            .datasets
+            .total()
+            .grant
+            .with(Footprint::new(0, job.projected_bytes(want)), u64::saturating_add);
+        self.capacity_if_empty().is_some_and(|capacity| self.spare_beside(taken, capacity, job, want) >= 0)
     }
 
     /// Whether a disk was lost or filled after the job was acknowledged.
     pub fn have_stores_shrunk(&self, job: &Job) -> bool {
         let room = |capacity: Option<Capacity>| capacity.map(|it| it.spare(Footprint::default()));
-        let (now, then) = (room(self.stores.capacity()), room(job.claim.promised_on));
-        if self.format() >= 6 { now.unwrap_or(i64::MAX) < then.unwrap_or(i64::MAX) } else { now < then }
+        room(self.stores.capacity()) < room(job.claim.promised_on)
     }
 
     /// Lets a notary store this much of a task's output, or has the job wait.
@@ -199,7 +201,7 @@ impl Ledger {
         let mut more = self.shortfall(capacity, &self.jobs[&id], want);
         if let Some(capacity) = capacity.filter(|_| more > 0) {
             if self.spare_after(capacity, &self.jobs[&id], want) < 0 {
-                self.take_back_all_claims();
+                self.datasets.uploads().clone().into_iter().for_each(|upload| self.take_back_claim(upload));
             }
             let spare = self.spare_after(capacity, &self.jobs[&id], want);
             if spare < 0 {
@@ -218,6 +220,9 @@ impl Ledger {
         claim.asked.insert(want.task, bytes);
         claim.used = claim.used.saturating_add(bytes - before.unwrap_or(claim.share));
         claim.asked_bytes = claim.asked_bytes.saturating_add(bytes - before.unwrap_or(0));
+        if before.is_none() && self.format() >= 6 {
+            self.added.large_outputs.add(id, bytes);
+        }
         true
     }
 

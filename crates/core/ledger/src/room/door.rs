@@ -18,6 +18,8 @@ pub(crate) struct Demand {
     least: Footprint,
     /// The rest of its estimated claim.
     more: u64,
+    /// Whether its job is acknowledged with this.
+    is_final: bool,
 }
 
 impl OpenUpload {
@@ -40,7 +42,7 @@ impl Ledger {
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
         let working = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
-        self.demand(open, Some(&job.pipeline), bytes, working)
+        Demand { is_final: true, ..self.demand(open, Some(&job.pipeline), bytes, working) }
     }
 
     fn demand(&self, open: &OpenUpload, plan: Option<&Pipeline>, own_bytes: u64, working: u64) -> Demand {
@@ -57,13 +59,13 @@ impl Ledger {
         let quota = self.quota(&open.upload.owner).bytes;
         let most = quota.filter(|_| !open.upload.draft.program.attachments.is_empty());
         let more = most.map_or(wanted, |most| wanted.min(claim::with_shares(most))).saturating_sub(least);
-        Demand { least: Footprint::new(own_bytes, working.saturating_add(least)), more }
+        Demand { least: Footprint::new(own_bytes, working.saturating_add(least)), more, is_final: false }
     }
 
     /// The grant for an upload, in place of any that it holds. An upload that has its claim keeps it, unless its input has outgrown
     /// what that was for. One that must wait gets a place in the queue.
     pub(crate) fn admit(&mut self, upload: &Upload, demand: Demand) -> Result<Footprint, Refusal> {
-        let Demand { mut least, more } = demand;
+        let Demand { mut least, more, is_final } = demand;
         if self.format() >= 6 && least.input.max(least.other) == GRANT_BYTES_MAX {
             return Err(Refusal::BeyondAnyStore);
         }
@@ -76,16 +78,16 @@ impl Ledger {
         let within_claim = (has_claim && held.covers(least)).then(|| and(more.min(held.other - least.other)));
         let Some(capacity) = self.stores.capacity() else { return Ok(within_claim.unwrap_or(and(more))) };
         let spare = |parts: &[Footprint]| {
-            self.spare(
+            self.spare_at_door(
                 capacity,
                 parts.iter().fold(Footprint::default(), |sum, &it| sum.with(it, u64::saturating_add)),
             )
         };
 
-        // Large parts take more room than their bytes, which is known only as they come.
+        // Large parts take more room than their bytes, which is known only as they come. And disks may have shrunk since the claim.
         let others = self.taken().with(held, u64::wrapping_sub);
-        if let Some(grant) = within_claim.filter(|&it| spare(&[others, it]) >= spare(&[others, held]).min(0))
-        {
+        let spare_min = if is_final && self.format() >= 6 { 0 } else { spare(&[others, held]).min(0) };
+        if let Some(grant) = within_claim.filter(|&it| spare(&[others, it]) >= spare_min) {
             return Ok(grant);
         }
 
@@ -132,7 +134,7 @@ impl Ledger {
         self.check_quota(&dataset.owner, piece.bytes)?;
         let bytes = dataset.bytes.saturating_add(piece.bytes);
         let mut demand = self.demand_so_far(open, bytes);
-        demand.least.unevenness = unevenness([&piece], dataset.unevenness);
+        demand.least.unevenness = unevenness([piece.bytes], dataset.unevenness);
         let grant = self.admit(&open.upload.clone(), demand)?;
         let is_a_use = self.format() >= 4;
         self.datasets.update(DatasetId::Input(id), |dataset| {
@@ -144,10 +146,6 @@ impl Ledger {
             dataset.upload_mut().pieces.insert(piece);
         });
         Ok(Outcome::Done)
-    }
-
-    pub(super) fn take_back_all_claims(&mut self) {
-        self.datasets.uploads().clone().into_iter().for_each(|upload| self.take_back_claim(upload));
     }
 
     /// Takes back the room that an upload has not used. Nothing was promised to it, and it asks again with its next piece.

@@ -37,9 +37,9 @@ impl Ledger {
         }
     }
 
-    /// The most that a job may have written, as it ends.
+    /// What a job has written, as it ends.
     pub(crate) fn written_by(&self, job: JobId) -> Footprint {
-        let outputs = Footprint::new(0, self.jobs[&job].claim.used_bytes());
+        let outputs = Footprint::new(0, self.jobs[&job].written_bytes());
         self.grant_of(DatasetId::Input(job)).with(outputs, u64::saturating_add)
     }
 
@@ -56,7 +56,15 @@ impl Ledger {
         self.datasets.get(id).map_or(Footprint::default(), |dataset| dataset.grant)
     }
 
+    /// Frees what a backup has kept, now that it has ended.
+    pub(crate) fn release_held(&mut self) {
+        std::mem::take(&mut self.added.held)
+            .bytes_by_job()
+            .for_each(|(job, _)| self.forget_large_outputs(job));
+    }
+
     fn hold_for_backup(&mut self, job: JobId, released: Footprint) {
+        self.forget_large_outputs(job);
         if self.format() >= 6 && self.backup.is_some() {
             let held = &mut self.added.held;
             held.total = held.total.with(released, u64::saturating_add);

@@ -41,11 +41,19 @@ pub(crate) struct Stores {
 /// What each measured notary's settings say about copies.
 pub(crate) type Placements = OrdMap<NodeId, Placement>;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Placement {
     copies: Copies,
+    facts: DiskFacts,
+}
+
+/// What format 6 adds to a [`StoreMeasure`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskFacts {
     /// The first notary of its site.
-    site: NodeId,
+    pub site: NodeId,
+    /// What the disk would hold without any other program's files.
+    pub empty_bytes: u64,
 }
 
 /// A disk, and how many share its site's part of the copies.
@@ -102,18 +110,24 @@ impl Capacity {
 
     /// How many more bytes of results fit beside `used`. Below zero, that many are lacking.
     pub(super) fn spare(self, used: Footprint) -> i64 {
+        self.spare_with(used, Footprint::default())
+    }
+
+    /// `hashed` is the part of the results that may lie unevenly.
+    fn spare_with(self, used: Footprint, hashed: Footprint) -> i64 {
         let [input, other] = [used.input, used.other].map(i128::from);
         let whole_on_a_quorum = i128::from(self.level) - input - other;
         let with_copies = input * i128::from(self.copies.input) + other * i128::from(self.copies.other);
-        let spread =
-            (i128::from(self.all) - with_copies - self.lag(used)).div_euclid(self.copies.other.into());
+        let spread = (i128::from(self.all) - with_copies - self.lag(used, hashed))
+            .div_euclid(self.copies.other.into());
         whole_on_a_quorum.max(spread).clamp((-i64::MAX).into(), i64::MAX.into()) as i64
     }
 
-    /// By how much hashing may leave the last stores short of their share of the input, beyond what half the scratch makes up for.
-    fn lag(self, used: Footprint) -> i128 {
-        // A store's standard deviation is at most half of that root, so this is four of them.
-        let each = (2 * used.unevenness.isqrt() * DISK_BLOCK_BYTES).min(used.input);
+    /// By how much hashing may leave the last stores short of their share, beyond what half the scratch makes up for.
+    fn lag(self, used: Footprint, hashed: Footprint) -> i128 {
+        // A store's standard deviation is at most half of this root, so the margin is four of them.
+        let root = used.unevenness.saturating_add(hashed.unevenness).isqrt();
+        let each = (2 * root * DISK_BLOCK_BYTES).min(used.input.saturating_add(hashed.other));
         let slack = i128::from(self.scratch_bytes / 2) * i128::from(self.copies.other);
         (i128::from(each) * i128::from(self.copies.quorum - 1) - slack).max(0)
     }
@@ -127,7 +141,7 @@ impl Stores {
             input: most.input.max(copies.input),
             other: most.other.max(copies.other),
         });
-        let site = |notary: &NodeId| placements.get(notary).map_or(*notary, |it| it.site);
+        let site = |notary: &NodeId| placements.get(notary).map_or(*notary, |it| it.facts.site);
         let mut sizes = BTreeMap::<NodeId, u64>::new();
         self.disks.keys().for_each(|notary| *sizes.entry(site(notary)).or_default() += 1);
         let disks = self.disks.iter().map(|(notary, &bytes)| Disk { bytes, site_size: sizes[&site(notary)] });
@@ -156,14 +170,30 @@ impl Ledger {
         capacity.spare(if self.format() >= 6 { used } else { Footprint { unevenness: 0, ..used } })
     }
 
-    /// The command that logs this measure, and the first notary of its `site`, if that is worth it.
-    pub fn news_of(&self, measure: StoreMeasure, site: Option<NodeId>) -> Option<Command> {
-        let Some(site) = site.filter(|_| self.format() >= 6 && measure.disk_bytes.is_some()) else {
+    /// Like [`spare`](Self::spare), for those who have yet to be admitted.
+    pub(super) fn spare_at_door(&self, capacity: Capacity, used: Footprint) -> i64 {
+        if self.format() >= 6 && self.stores.disks.len() > usize::from(capacity.copies.other) {
+            capacity.spare_with(used, self.added.large_outputs.total())
+        } else {
+            self.spare(capacity, used)
+        }
+    }
+
+    /// What the stores would hold without any other program's files. It is `None` before format 6.
+    pub(super) fn capacity_if_empty(&self) -> Option<Capacity> {
+        let placements = &self.added.placements;
+        let disks = placements.iter().map(|(&notary, it)| (notary, it.facts.empty_bytes)).collect();
+        Stores { disks, capacity: None }.capacity_with(placements, self.stores.capacity?.copies)
+    }
+
+    /// The command that logs this measure, if that is worth it.
+    pub fn news_of(&self, measure: StoreMeasure, facts: Option<DiskFacts>) -> Option<Command> {
+        let Some(facts) = facts.filter(|_| self.format() >= 6 && measure.disk_bytes.is_some()) else {
             return self.is_news(&measure).then_some(Command::Measured(measure));
         };
-        let is_known =
-            self.added.placements.get(&measure.notary) == Some(&Placement { copies: measure.copies, site });
-        (!is_known || self.is_news(&measure)).then_some(Command::MeasuredAt(Box::new(measure), site))
+        let known = self.added.placements.get(&measure.notary).map(|it| (it.copies, it.facts.site));
+        (known != Some((measure.copies, facts.site)) || self.is_news(&measure))
+            .then_some(Command::MeasuredAt(Box::new(measure), facts))
     }
 
     /// Whether this measure is worth logging. A disk that drifts by less than half its scratch still holds all that was granted.
@@ -179,7 +209,7 @@ impl Ledger {
         has_changed || has_lost_one || same_disks != self.stores.capacity
     }
 
-    pub(crate) fn record_measure(&mut self, measure: StoreMeasure, site: Option<NodeId>) -> Outcome {
+    pub(crate) fn record_measure(&mut self, measure: StoreMeasure, facts: Option<DiskFacts>) -> Outcome {
         let stores = &mut self.stores;
         stores.disks.remove(&measure.notary);
         stores.disks.extend(measure.disk_bytes.map(|bytes| (measure.notary, bytes)));
@@ -189,17 +219,13 @@ impl Ledger {
             }
         }
         let placements = &mut self.added.placements;
-        placements.extend(site.map(|site| (measure.notary, Placement { copies: measure.copies, site })));
+        placements.extend(facts.map(|facts| (measure.notary, Placement { copies: measure.copies, facts })));
         for notary in
             measure.gone.iter().chain([&measure.notary]).filter(|it| !stores.disks.contains_key(*it))
         {
             placements.remove(notary);
         }
         stores.capacity = stores.capacity_with(placements, measure.copies);
-        // No job may be acknowledged on a claim whose room has gone.
-        if self.format() >= 6 && self.room().free_bytes.is_some_and(|free| free < 0) {
-            self.take_back_all_claims();
-        }
         Outcome::Done
     }
 }

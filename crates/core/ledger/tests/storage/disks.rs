@@ -27,7 +27,10 @@ impl Disks {
     fn report(&self, grid: &mut Grid, at: usize, copies: Copies) -> bool {
         let (bytes, site) = self.0[at];
         let measure = StoreMeasure { notary: notary(at), disk_bytes: Some(bytes), copies, gone: Vec::new() };
-        grid.ledger.news_of(measure, Some(notary(site))).map(|command| grid.apply(command)).is_some()
+        grid.ledger
+            .news_of(measure, Some(assay_ledger::DiskFacts { site: notary(site), empty_bytes: bytes }))
+            .map(|command| grid.apply(command))
+            .is_some()
     }
 
     /// Says whether a quorum has taken the object. Another of its site stands in for a notary that is full, or else the next in rank.
@@ -121,4 +124,28 @@ fn a_large_part_that_a_backup_keeps_takes_the_same_room_after_a_restart() {
     begin_backup(&mut grid, 7);
     grid.stop(1);
     grid.reload();
+}
+
+#[test]
+fn what_is_free_beside_a_result_of_one_large_file_can_be_stored() {
+    let fits_in = |format| {
+        let (mut grid, mut disks) =
+            (Grid::in_format(format), Disks((0..5).map(|site| (1000 * MB, site)).collect()));
+        (0..5).for_each(|at| _ = disks.report(&mut grid, at, disks.copies()));
+        let empty_mb = grid.free_mb();
+        grid.acknowledge(1, 0, 450);
+        grid.apply(Command::Grow { job: JobId(1), task: TASK, bytes: 450 * MB, at: 0 });
+        assert!(disks.save(piece(1, 450 * MB), 3));
+        grid.store(1, 0);
+        let (root, revision) = (Hash([7; 32]), grid.ledger.job(JobId(1)).unwrap().revision);
+        let finding = Finding::Published { revision, root, listing: piece(8, 1), bytes: 450 * MB };
+        grid.apply(Command::Finding { job: JobId(1), task: TASK, finding, at: 0 });
+        grid.reload();
+        let fits = (0..grid.free_mb())
+            .all(|at| disks.save(PieceRef { hash: Hash::of_value("file", &at), bytes: MB }, 3));
+        grid.apply(Command::Delete(JobId(1)));
+        assert_eq!(grid.free_mb(), empty_mb);
+        fits
+    };
+    assert_eq!([5, 6].map(fits_in), [false, true]);
 }

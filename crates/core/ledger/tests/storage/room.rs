@@ -21,9 +21,8 @@ impl Grid {
         let copies = Copies { quorum: 1, input: 2, other: 3 };
         let notary = assay_commitment::SecretKey::from_bytes([9; 32]).id();
         let measure = StoreMeasure { notary, disk_bytes: Some(bytes), copies, gone: Vec::new() };
-        if self.ledger.is_news(&measure) {
-            self.apply(Command::Measured(measure));
-        }
+        let facts = assay_ledger::DiskFacts { site: notary, empty_bytes: DISK_BYTES };
+        self.ledger.news_of(measure, Some(facts)).map(|command| self.apply(command));
     }
 
     pub fn begin(&mut self, job: u64, terms: Terms) -> Outcome {
@@ -238,20 +237,18 @@ fn a_size_that_the_sums_cannot_hold_is_refused() {
 }
 
 #[test]
-fn a_job_from_before_any_measure_waits_for_a_full_disk_in_every_format() {
-    for (first, last) in [(2, 4), (3, 4), (3, 5), (2, 6), (3, 6), (4, 6), (5, 6)] {
-        let mut grid = Grid::in_format(first);
+fn a_job_from_before_any_measure_waits_for_a_full_disk_unless_an_empty_one_is_too_small() {
+    for format in 2..=5 {
+        let mut grid = Grid::in_format(format);
         grid.open(1);
         grid.submit(1, &[piece(1, 10 * MB)]);
-        grid.activate(last);
+        grid.activate(6);
         grid.measure(20 * MB);
-        // As a coordinator does.
-        let grow =
-            |grid: &mut Grid| grid.ledger.check_growth(JobId(1), TASK, 30 * MB).is_ok() && grid.grow(1, 30);
-        assert!(!grow(&mut grid));
+        assert!(!grid.grow(1, 30));
         grid.reload();
         grid.measure(DISK_BYTES);
-        assert!(grow(&mut grid), "from format {first} to {last}");
+        assert!(grid.grow(1, 30) && !grid.grow(1, 700), "from format {format}");
+        assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, Phase::Failed);
     }
 }
 
@@ -385,4 +382,13 @@ fn a_job_keeps_no_more_room_than_it_was_granted() {
         grid.ledger.room().kept_bytes > granted
     };
     assert_eq!([5, 6].map(overdrawn_in), [true, false]);
+}
+
+#[test]
+fn a_job_that_has_written_little_leaves_little_to_a_backup() {
+    let mut grid = Grid::with_store();
+    begin_backup(&mut grid, 7);
+    grid.acknowledge(1, 0, 500);
+    grid.finish(1, 0);
+    assert_eq!(grid.free_mb(), 700);
 }

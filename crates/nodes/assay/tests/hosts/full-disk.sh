@@ -7,8 +7,9 @@ small_disk() {
     on "h$1" mount -t tmpfs -o size=60m,mode=777 tmpfs $DISK
     on "h$1" systemctl start assay-notary
 }
-fill() { on "h$1" sh -c "cat /dev/zero >$DISK/ballast" 2>/dev/null || true; }
-free() { on "h$1" rm $DISK/ballast; }
+# Files in that folder count as room, so the door sees nothing, and it is the notaries that must refuse.
+fill() { on "h$1" sh -c "cat /dev/zero >$DISK/spool/ballast" 2>/dev/null || true; }
+free() { on "h$1" rm $DISK/spool/ballast; }
 jobs_listed() { assay job list --json | grep -o '"phase"' | wc -l; }
 
 DISK=/var/lib/assay/notary

@@ -3,7 +3,7 @@
 use assay_api::{Cause, EditTag, Edits, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_ledger::{Action, Command, Order, Outcome, Refusal};
+use assay_ledger::{Action, Command, Ledger, Order, Outcome, Refusal};
 use axum::{Json, extract::State};
 
 use super::{
@@ -13,6 +13,9 @@ use super::{
     refused, unproposed,
 };
 use crate::{rotation, shared::Shared};
+
+/// Notaries measure their disks every second.
+const MEASURES_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// Get the mark of the changes so far, for the header that keeps a change from taking effect late.
 #[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
@@ -29,11 +32,29 @@ fn check_still_current(shared: &Shared) -> Result<(), Problem> {
     shared.replica.peek(|ledger| rotation::check_root_token(shared, ledger))
 }
 
+/// The operator may have made room a moment ago, which the notaries have yet to measure.
+async fn until_it_may_fit(shared: &Shared, mut ledger: Ledger, action: &Action) {
+    while let Some((Refusal::NoRoom { .. }, _)) = ledger.wait_at_door(action) {
+        let free_bytes = ledger.room().free_bytes;
+        shared.replica.until(|now| now.room().free_bytes != free_bytes).await;
+        tokio::task::yield_now().await;
+        ledger = shared.replica.peek(|now| Ledger::clone(now));
+    }
+}
+
 impl Submitter {
     /// Has the ledger do this in the caller's name.
     pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
         check_still_current(shared)?;
-        if let Some((refusal, place)) = self.ledger.wait_at_door(&action) {
+        let wait = self.ledger.wait_at_door(&action);
+        if let Some((Refusal::NoRoom { .. }, _)) = wait {
+            _ = tokio::time::timeout(
+                MEASURES_WAIT_MAX,
+                until_it_may_fit(shared, self.ledger.clone(), &action),
+            )
+            .await;
+            check_still_current(shared)?;
+        } else if let Some((refusal, place)) = wait {
             if let Some(command) = place {
                 shared.replica.propose(command).await.map_err(unproposed)?;
             }

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use super::NOT_RESTORED;
 
-const DRAFT: &str = "restoring";
+const DRAFT: &str = assay_notary::Config::RESTORE_DRAFT;
 const NO_FILE: &str = "restoring.probe";
 const KEPT_PREFIX: &str = assay_notary::Config::BEFORE_RESTORE;
 /// The notary's lock, which we hold.

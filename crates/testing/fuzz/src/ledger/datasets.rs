@@ -5,8 +5,8 @@ use std::time::Duration;
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{DatasetName, JobId, Pipeline, ResultSize, TaskId};
 use assay_ledger::{
-    Action, AuditPolicy, Command, Extension, FinishedSource, Ledger, Order, StoreMeasure, Submission, Terms,
-    Upload,
+    Action, AuditPolicy, Backup, Command, DiskFacts, Extension, FinishedSource, Ledger, Order, StoreMeasure,
+    Submission, Terms, Upload,
 };
 use assay_program::InputSummary;
 use assay_protocol::{Copies, FORMATS, OLDEST_WRITTEN_FORMAT};
@@ -34,6 +34,17 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     history.submit(JobId(3), &[joined], false, &["one", "two", "three"]);
     history.apply(Command::Grow { job: JobId(3), task: TaskId::new(2, 0), bytes: 1 << 31, at: 1 });
     history.apply(super::activate(FORMATS.newest));
+    let measure = StoreMeasure { notary, disk_bytes: Some(1 << 30), copies, gone: Vec::new() };
+    history.apply(Command::MeasuredAt(measure.into(), DiskFacts { site: notary, empty_bytes: 1 << 31 }));
+    history.order(Action::NoteCopied(JobId(5), vec![kept]));
+    let [ledgers_copied, ledgers_due, stores_due] = Default::default();
+    history.order(Action::BeginBackup(Backup {
+        id: 1,
+        revision: 0,
+        ledgers_copied,
+        ledgers_due,
+        stores_due,
+    }));
     history.submit(JobId(4), &[joined], false, &["one", "two"]);
     history.order(Action::DeleteDataset(kept));
     for job in [1, 2].map(JobId).into_iter().chain(start.jobs().map(|job| job.id)) {
@@ -41,6 +52,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
         history.order(Action::Delete(job));
     }
     history.submit(JobId(5), &[], false, &["one", "two"]);
+    history.order(Action::Fail { job: JobId(5), reason: "cancelled".into(), at: 1 });
     history.order(Action::KeepUpload(JobId(2)));
     history.order(Action::Abandon(JobId(4)));
     history.order(Action::DeleteDataset(joined));
