@@ -86,8 +86,3 @@ fn fetched_pieces_outlive_job() {
 fn withheld_seals_stop_job_in_passes() {
     expect_failure("withheld-seals-stop-job-in-passes", "no task has run");
 }
-
-#[test]
-fn fetch_gives_up_at_cold_start() {
-    expect_failure("fetch-gives-up-at-cold-start", "gave up");
-}

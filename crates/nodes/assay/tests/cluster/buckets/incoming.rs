@@ -341,3 +341,18 @@ fn a_job_that_is_put_back_into_the_bucket_is_no_longer_called_lost() {
     s3.lock().unwrap().objects = whole;
     until("the job's return", Duration::from_secs(50), || lost_jobs(0)).unwrap();
 }
+
+#[test]
+fn a_restore_mends_a_bucket_that_has_lost_its_stamp_and_its_grids_name() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let ((s3, endpoint), config) = (serve(), cluster.dir().join("config/notary-0.toml"));
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &store_settings(&endpoint)).unwrap();
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "")).id;
+    run(&cluster, "cluster begin-backup").unwrap();
+    until("the bucket to be migrated", TIMEOUT, || Ok(save_host(&cluster, 0).ok())).unwrap();
+    cluster.kill("notary-0");
+    s3.lock().unwrap().objects.retain(|name, _| name.contains('/'));
+    restore(&mut cluster, 1);
+    fetch(&cluster, job);
+}
