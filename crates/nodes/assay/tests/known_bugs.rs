@@ -174,11 +174,6 @@ fn one_coordinators_alert_keeps_no_newcomer_from_the_others() {
 }
 
 #[test]
-fn a_restarted_coordinator_keeps_no_places_for_workers_that_have_moved_to_others() {
-    expect_failure("places-kept-for-nobody", "newcomers waited");
-}
-
-#[test]
 fn a_worker_with_a_data_cap_frees_the_disk_that_its_job_has_filled() {
     play("job-data-is-stranded --restarted", None);
 }

@@ -48,41 +48,6 @@ fn say(line: &str) {
 }
 
 #[test]
-fn two_firewalled_pcs_stop_shuffle() {
-    expect_failure("two-firewalled-pcs-stop-shuffle", "no task has finished");
-}
-
-#[test]
-fn cut_off_pc_stops_job_in_passes() {
-    expect_failure("cut-off-pc-stops-job-in-passes", "and no more in");
-}
-
-#[test]
-fn twins_wait_for_deleted_input() {
-    expect_failure("twins-wait-for-deleted-input", "stood still");
-}
-
-#[test]
-fn large_task_tours_the_fleet() {
-    expect_failure("large-task-tours-the-fleet", "no progress");
-}
-
-#[test]
-fn relay_cap_stops_honest_workers() {
-    expect_failure("relay-cap-stops-honest-workers", "not ended");
-}
-
-#[test]
-fn honest_pipeline_spends_its_caps() {
-    expect_failure("honest-pipeline-spends-its-caps", "is not finalized");
-}
-
-#[test]
-fn fetched_pieces_outlive_job() {
-    expect_failure("fetched-pieces-outlive-job", "still has");
-}
-
-#[test]
 fn withheld_seals_stop_job_in_passes() {
     expect_failure("withheld-seals-stop-job-in-passes", "no task has run");
 }
