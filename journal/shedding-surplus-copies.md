@@ -13,9 +13,9 @@ so on who the owners are. Nothing but ten minutes' delay kept a search from miss
 Every 30 s, and at once when its disk has refused a write, a notary goes through the copies of input and results that it does not own. For up to 64 files, or one pack, it:
 
 1. marks them as *departing*, in memory;
-2. asks each owner to be a *witness*. That refuses if its own copy is marked, if it is draining, if its settings are newer, or if it shares the asker's folder. Otherwise it reads the copy through, checks its hash, and syncs its folder;
+2. asks the notaries that rank before it, which are the owners and earlier stand-ins, to be *witnesses*. One refuses if its own copy is marked, if it is draining, if its settings are newer, or if it shares the asker's folder. Otherwise it reads the copy through, checks its hash, and syncs its folder;
 3. gives up if any notary has newer settings, has restarted or has fallen silent since step 1, or if the ledger says that a backup is open;
-4. deletes those that every owner has, and only then removes the marks.
+4. deletes those that have as many witnesses as owners, at two sites or at its own, and only then removes the marks.
 
 Before that, a refused write empties the notary's cache of parts. That has scratch copies of other notaries' parts, and holds its own parts in place while they are being read.
 
@@ -34,11 +34,11 @@ So *n* good copies remain that no shedding deletes. The argument uses no clock a
 | **A kill or a power cut** | The mark and the pending deletion are in one process, and end together. A deletion that was not synced brings a surplus copy back. A pack is replaced by a rename. |
 | **A cancelled round** | The deletion runs in a task of its own, which owns the marks. |
 | **Differing rosters** | They change only who is asked. A notary with the newer settings uses their *n*, and one with the older is refused by each witness that has the newer. |
-| **Sites** | The owners are at two sites whenever the notaries in service are, and the shedder is one of those. So its witnesses are at two sites, or all at its own. Apply the argument to the last deletion outside any one site: one of its witnesses is outside that site too, and stays. |
+| **Sites** | A shedder's witnesses are at two sites, or all at its own. Apply the argument to the last deletion outside any one site: one of its witnesses is outside that site too, and stays. |
 | **Drains** | A draining notary sheds nothing and is no witness. One that was a witness just before its drain is not released until every notary has restarted with the new settings, which ends the pending deletion, and has then surveyed its share. |
 | **Backups** | No deletion passes step 3 while one is open. Of those that passed before it began, take the last marked: its witnesses had their copies before the backup, and keep them until it ends. |
 | **A save of the same object** | A departing copy may be acknowledged, and then deleted. But then *n* others exist, and *n* is at least a quorum. |
-| **Peers of 0.5.0 and 0.6.0** | They do not know the question, so they are no witnesses, and nothing that they own is shed until they are upgraded. They never shed input. They may shed a result on our word while we shed it too; our own witnesses are then all of this release, and remain. |
+| **Peers of 0.5.0 and 0.6.0** | They do not know the question, so they are no witnesses, so their copies free no others until they are upgraded. They never shed input. They may shed a result on our word while we shed it too; our own witnesses are then all of this release, and remain. |
 | **One folder for several notaries** | Our first version missed that a witness's copy must be another file, and [lost a dataset](bugs/shared-folder-sheds-only-copy.md) to an independent check. A witness now looks for a file that the asker has just made. |
 | **Damage** | A bad copy is no witness, and being asked has it repaired. A disk that fails after its word costs one of *n* copies, as at any other time. |
 
@@ -52,12 +52,13 @@ could in principle miss a part whose every copy moves during one search. That ta
 
 ## What we weighed
 
-None of these was built.
+Only the third of these was built.
 
 | Option | Why not |
 |---|---|
 | Subtract the surplus from the measured disk | The job has been acknowledged by then. The room must come back. |
 | Only widen the old rule to input | It needs all to agree on the owners. The test with two views deletes two copies of three under it. |
+| Take only owners as witnesses | This was our first version. [A full owner then kept the surplus for ever](bugs/full-owner-keeps-surplus.md). |
 | Have the ledger permit each deletion | A paused holder of a permit cannot be fenced off its own disk, so it would need the marks anyway. |
 | Shed only when a write is refused | Fewer deletions, but the room comes hours late on a large store, and a refused write makes the leader take scratch from jobs. The dangerous path would also be the one that seldom runs. |
 | Say "I deleted something 3 s ago" in place of the digests | One round and not three, but it rests on the searcher's clock running through a suspend. |
@@ -69,4 +70,4 @@ None of these was built.
 - After a reboot a part used to keep a third copy by accident. It now has the two that are promised.
 - A search for a part or a result file that nobody has takes four rounds and not one.
 - Two new requests between notaries, which earlier releases answer with 404.
-- Nothing is shed during a backup, or while an owner is down or full. Stand-ins' tables and tallies stay until their job ends.
+- Nothing is shed during a backup. Stand-ins' tables and tallies stay until their job ends.

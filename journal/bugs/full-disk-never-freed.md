@@ -5,4 +5,4 @@
 - **Cause:** collection began by rewriting the result's pack, which needs room, and stopped at the first error.
 - **Fix:** results go last, and a kind that fails holds up no other. A pack that has no room to be rewritten, and little to gain, is left until the next start. A full disk is logged as a warning.
 - **Test:** `an_ended_jobs_input_is_freed_although_its_results_pack_cannot_be_rewritten`.
-- **Cost:** on a full disk, up to an eighth of a pack may stay garbage until the notary restarts.
+- **Cost:** on a full disk, up to an eighth of a pack could stay garbage until the notary restarted. Since 0.7.0 [it is compacted in place](packed-surplus-is-never-shed.md).

@@ -32,7 +32,10 @@ impl Store {
     /// Fails if the bucket is another grid's. One that names no grid is taken to be ours, unless its jobs are in a format from
     /// before this grid's `first_format`. Call it before [`check_format`](Self::check_format).
     pub async fn claim_bucket(&self, grid: NodeId, first_format: Option<u32>) -> Result<(), OpenError> {
-        let (ours, names) = (name_of(grid), self.volume.first_listed(PREFIX).await?);
+        let (ours, mut names) = (name_of(grid), self.volume.first_listed(PREFIX).await?);
+        names.retain(|name| {
+            name.location.as_ref().strip_prefix(PREFIX).is_some_and(|key| key.parse::<NodeId>().is_ok())
+        });
         if names.iter().any(|name| name.location == ours) {
             return Ok(());
         }

@@ -4,6 +4,8 @@
 //! file needs no index or checksum of its own: a torn tail, a corrupt stretch and a bad sector are all
 //! skipped, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
 
+mod compaction;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
@@ -30,8 +32,6 @@ const HEADER_BYTES: usize = MARKER.len() + size_of::<u32>() + size_of::<Hash>();
 const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;
 const SCAN_BYTES: u64 = 256 << 10;
 const SECTOR_BYTES: usize = 4096;
-/// A pack waits for room to be rewritten only if that frees one part in this many.
-const WORTH_WAITING_ONE_IN: u64 = 8;
 
 /// One pack file, and an index of it in memory. All its methods block. The file is open only during one of them.
 pub(crate) struct Pack {
@@ -168,7 +168,7 @@ impl Pack {
         Ok(())
     }
 
-    /// Drops all other objects. A crash leaves the old file or the new one.
+    /// Drops all other objects. A crash loses none of those that are kept.
     pub fn retain(&mut self, keep: impl Fn(Hash) -> bool, reserve: &DiskReserve) -> io::Result<()> {
         if self.has_unread {
             self.disown_all_but(keep);
@@ -184,15 +184,7 @@ impl Pack {
         let (old, unfinished) = (File::open(&self.path)?, self.path.with_file_name(format!("{FILE_NAME}#1")));
         let kept = self.spans.iter().filter(|&(&name, _)| keep(name));
         let kept_bytes: u64 = kept.clone().map(|(_, span)| HEADER_BYTES as u64 + u64::from(span.bytes)).sum();
-        let freed_bytes = old.metadata()?.len().saturating_sub(kept_bytes);
-        let _claim = match reserve.claim(kept_bytes) {
-            // Each try reads the whole pack. The next start of the notary finds these few again.
-            Err(_) if freed_bytes < kept_bytes / WORTH_WAITING_ONE_IN => {
-                self.disown_all_but(keep);
-                return Ok(());
-            }
-            claim => claim?,
-        };
+        let Ok(_claim) = reserve.claim_spare(kept_bytes) else { return self.compact(&keep, || {}) };
         let copied = File::create(&unfinished)
             .and_then(|new| append(&new, 0, kept.map(|(&name, span)| Ok((name, span.read(&old)?)))))
             .and_then(|spans| fs::rename(&unfinished, &self.path).map(|()| spans));

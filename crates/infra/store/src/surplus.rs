@@ -1,7 +1,7 @@
 //! Giving up surplus copies of input and results: those that a notary took as a stand-in, or that now belong to added notaries.
 //!
 //! The ledger grants room for the owners' copies only, so any others take room that a job has been promised. A notary gives one up
-//! once each of the object's owners, as a *witness*, has read its own back. Notaries may disagree on who the owners are, so it is
+//! once as many *witnesses* as it has owners, who all rank before it, have read theirs back. Notaries may disagree on the ranks, so it is
 //! [departures](crate::departures) that keep two of them from relying on each other.
 
 use std::{
@@ -27,12 +27,16 @@ use crate::{
     holdings::{HoldingsQuery, ListScope},
     pack::PACKED_BYTES_MAX,
     params::{SHED_EVERY, SHED_REST_MAX, SHED_REST_MIN},
+    peer::OWN_SITE,
+    placement::Location,
     wire::OLD_SETTINGS,
 };
 
 /// Tables and tallies are small beside these, and go when their job ends.
 pub(crate) const SHED_KINDS: [Kind; 2] = [Kind::Input, Kind::Result];
 const CONFIRMATIONS_AT_ONCE: usize = 4;
+/// After a large grid has grown, hundreds of notaries may rank before an old one.
+const CANDIDATES_MAX: usize = 16;
 /// So many files are confirmed and then deleted. Room comes soon, and no witness's word is old when it is acted on.
 const FILES_AT_ONCE: usize = 64;
 /// Unless room is wanted, rounds take at most one part in this many of the time.
@@ -78,7 +82,7 @@ impl Store {
         }
     }
 
-    /// Deletes this notary's copies of input and results that are not its share, and that all their owners have. Returns whether none
+    /// Deletes this notary's copies of input and results that are not its share, and that enough others have. Returns whether none
     /// is left. A draining notary keeps everything. One job's trouble, such as no room to rewrite its pack, holds up no other.
     pub async fn shed(&self, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
         let round = Round { ledger, placement: self.placement_digest(), lacking: Mutex::default() };
@@ -117,7 +121,7 @@ impl Store {
         Ok(deleted == found)
     }
 
-    /// Deletes those of the `copies` that their owners have, and returns how many.
+    /// Deletes those of the `copies` that have their witnesses, and returns how many.
     async fn give_up(
         &self,
         job: JobId,
@@ -135,7 +139,7 @@ impl Store {
         let token_file = self.token_file(copies[0].0, token);
         fs::File::create(&token_file).await?;
         let confirm = |(key, bytes)| {
-            self.is_with_owners(WitnessQuery { key, revision, token }, bytes, round)
+            self.has_witnesses(WitnessQuery { key, revision, token }, bytes, round)
                 .map(move |is| is.then_some(key))
         };
         let confirmed: Vec<_> =
@@ -143,7 +147,7 @@ impl Store {
         // It fails if the file has not been there throughout.
         fs::remove_file(token_file).await?;
         let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
-        // In this order: a backup that begins later saves the owners' copies.
+        // In this order: a backup that begins later saves the witnesses' copies.
         if moved.is_empty()
             || self.has_old_settings().await?
             || round.ledger.is_backing_up().await?
@@ -179,20 +183,27 @@ impl Store {
         Ok(self.peers.iter().any(|peer| peer.is_ahead()))
     }
 
-    async fn is_with_owners(&self, query: WitnessQuery, bytes: u64, round: &Round<'_>) -> bool {
-        let mut owners = self.writable(query.key.name);
-        owners.truncate(self.copies(query.key.kind));
-        owners.sort_by_cached_key(|owner| {
-            owner.peer().map(|peer| !round.lacking.lock().unwrap().contains(&peer.id()))
-        });
-        for owner in owners {
-            let Some(peer) = owner.peer() else { return false };
+    /// Whether as many witnesses have the object as it has owners, at no fewer sites. A full owner may never get its copy, so a
+    /// stand-in will do, if it ranks before us.
+    async fn has_witnesses(&self, query: WitnessQuery, bytes: u64, round: &Round<'_>) -> bool {
+        let (ranked, copies) = (self.writable(query.key.name), self.copies(query.key.kind));
+        let mut unasked = Vec::from_iter(ranked.iter().map_while(Location::peer).take(CANDIDATES_MAX));
+        unasked.reverse();
+        unasked.sort_by_cached_key(|peer| round.lacking.lock().unwrap().contains(&peer.id()));
+        let mut sites = Vec::new();
+        while sites.len() + unasked.len() >= copies
+            && let Some(peer) = unasked.pop()
+        {
             if peer.is_silent() || peer.witness(query).await != Ok(bytes) {
                 round.lacking.lock().unwrap().insert(peer.id());
-                return false;
+                continue;
+            }
+            sites.push(peer.site);
+            if sites.len() >= copies && sites.iter().any(|&site| site != sites[0] || site == OWN_SITE) {
+                return true;
             }
         }
-        true
+        false
     }
 
     /// The size of our copy, for a notary that will delete its own on the strength of it.

@@ -390,6 +390,10 @@ fn add(
         Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => return Ok(()),
         file => file.with_context(unreadable)?,
     };
+    // A pack is compacted in place only under an exclusive lock, and so never where there are no locks.
+    if path.ends_with("pack") {
+        file.lock_shared().ok();
+    }
     // A pack may grow meanwhile, or lose a tail that failed to sync. Its reader skips zeros.
     let found = file.metadata()?;
     let bytes = file.chain(io::repeat(0)).take(found.len());

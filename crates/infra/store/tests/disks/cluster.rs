@@ -282,6 +282,14 @@ impl Cluster {
         self.world.links.lock().unwrap().insert(at, Link::Holding("/store/copies", self.node(at).routes()));
     }
 
+    pub fn hold_departures(&self, at: usize) {
+        self.world
+            .links
+            .lock()
+            .unwrap()
+            .insert(at, Link::Holding("/store/departures", self.node(at).routes()));
+    }
+
     pub fn hold_writes(&self, at: usize) {
         self.world.links.lock().unwrap().insert(at, Link::Holding("/store/objects", self.node(at).routes()));
     }

@@ -223,3 +223,37 @@ async fn notaries_that_share_one_folder_do_not_delete_its_only_copy() {
     assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(false));
     assert!(cluster.path(2, key).exists());
 }
+
+#[tokio::test]
+async fn a_second_search_does_not_count_if_a_copy_was_given_up_during_it() {
+    let ((cluster, _), absent) = (with_a_stand_in(100).await, Kind::Input.key(JOB, Hash::of(b"absent")));
+    cluster.hold_departures(2);
+    let searcher = cluster.node(0).clone();
+    let search = tokio::spawn(async move { searcher.load(absent).await });
+    let first_digest = cluster.carry_out(2, cluster.stalled_request(2).await).await;
+    cluster.thaw(2);
+    assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(true));
+    first_digest.deliver();
+    assert!(matches!(search.await.unwrap(), Err(Error::Unavailable(_))));
+    assert_eq!(cluster.node(0).load(absent).await, Err(Error::Missing(absent)));
+}
+
+#[tokio::test]
+async fn of_two_stand_ins_for_an_owner_that_never_gets_its_copy_one_stays_unless_both_are_needed_for_two_sites()
+ {
+    for (is_alone_at_its_site, left) in [(false, vec![0, 2]), (true, vec![0, 2, 3])] {
+        let mut cluster = Cluster::of(4);
+        (0..2).for_each(|at| cluster.stop(at));
+        let part = ranked_in_order(&cluster, 20_000);
+        cluster.node(2).save(JOB, Kind::Input, &part).await.unwrap();
+        (0..2).for_each(|at| cluster.start(at));
+        cluster.node(0).repair(&*cluster.world).await.unwrap();
+
+        let sites = [[0, 2], [1, 3]].map(|site| site.map(|at| cluster.ids[at]).to_vec());
+        let last = Store::on_disks(&cluster.dir(3), &cluster::key(3), &cluster.peers).unwrap();
+        let last = last.at_sites(if is_alone_at_its_site { &sites } else { &[] });
+        cluster.node(2).shed(&*cluster.world).await.unwrap();
+        last.shed(&*cluster.world).await.unwrap();
+        assert_eq!(cluster.holders(Kind::Input.key(JOB, part.name().hash)), left);
+    }
+}

@@ -392,3 +392,10 @@ fn a_bucket_of_release_0_5_is_taken_only_by_a_grid_that_is_as_old() {
         [false, true]
     );
 }
+
+#[test]
+fn an_object_whose_name_only_begins_like_a_grids_claims_no_bucket() {
+    let ((s3, endpoint), grid) = (serve(), SecretKey::from_bytes([2; 32]).id());
+    s3.lock().unwrap().objects.insert("GRID-notes.txt".into(), vec![1].into());
+    block_on(block_on(open(&endpoint)).claim_bucket(grid, None)).unwrap();
+}
