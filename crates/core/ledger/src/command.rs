@@ -208,6 +208,15 @@ pub enum Command {
     MeasuredAt(Box<StoreMeasure>, crate::DiskFacts),
     /// Gives an upload that waits for room a place in the queue, or renews that.
     Wait(Box<crate::Waiter>),
+    /// Counts the files of a result that a notary holds for an open upload.
+    FoundOutputs {
+        /// The upload.
+        upload: JobId,
+        /// The notary.
+        notary: NodeId,
+        /// What they take of its disk.
+        bytes: u64,
+    },
 }
 
 impl Command {

@@ -20,7 +20,7 @@ use crate::{
     copied_inputs::CopiedInputs,
     dataset::{Contents, Dataset, DatasetId},
     load::Load,
-    room::{Footprint, HeldForBackup, LargeOutputs, Placements, Queue},
+    room::{Footprint, FoundOutputs, HeldForBackup, LargeOutputs, Placements, Queue},
 };
 
 /// Reads the kind of a logged answer. Formats 2 and 3 had one more, and it counts as the copy that it was.
@@ -74,6 +74,7 @@ pub enum Format {
 pub(crate) struct AddedIn6 {
     pub placements: Placements,
     pub held: HeldForBackup,
+    pub found_outputs: FoundOutputs,
     pub large_outputs: LargeOutputs,
     pub queue: Queue,
     /// The jobs with no result whose kept input has been deleted, for as long as their ids are remembered.

@@ -150,6 +150,7 @@ impl Ledger {
         self.keys.remove(&(upload.owner, upload.key));
         self.release_copied(id);
         self.take_back_claim(id);
+        self.added.found_outputs.remove(&id);
         self.release(DatasetId::Input(id));
         self.jobs.remove(&id);
         self.running.remove(&id);
@@ -204,6 +205,7 @@ impl Ledger {
         }
         self.close_input(&job, input, bytes);
         self.open_outputs(&mut job, grant);
+        self.added.found_outputs.remove(&id);
         self.job_count += 1;
         self.edits.taken_up.remove(&id);
         self.jobs.insert(id, Arc::new(job));

@@ -23,6 +23,7 @@ impl Ledger {
                 .keys()
                 .all(|&id| self.upload(id).is_some() || self.running.contains(&id))
         );
+        assert!(self.added.found_outputs.keys().all(|&id| self.upload(id).is_some()));
         assert!(self.backup.is_some() || self.added.held.is_empty());
         assert!(
             self.added

@@ -152,6 +152,7 @@ impl Ledger {
             Command::Measured(measure) => self.record_measure(measure, None),
             Command::MeasuredAt(..) if self.format() < 6 => Outcome::Stale,
             Command::MeasuredAt(measure, facts) => self.record_measure(*measure, Some(facts)),
+            Command::FoundOutputs { upload, notary, bytes } => self.note_found_outputs(upload, notary, bytes),
             Command::Wait(waiter) => self.wait(*waiter),
             Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
             Command::Unrunnable(jobs) => {

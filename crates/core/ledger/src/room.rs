@@ -12,6 +12,7 @@
 
 mod claim;
 mod door;
+mod found_outputs;
 mod held;
 mod large_outputs;
 mod queue;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     claim::Claim,
+    found_outputs::FoundOutputs,
     held::HeldForBackup,
     large_outputs::LargeOutputs,
     queue::Queue,

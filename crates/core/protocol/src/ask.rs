@@ -115,6 +115,13 @@ pub enum Ask {
     },
     /// Notaries only, from format 6: the most that a disk should hold of each job. Read linearizably.
     Grants,
+    /// Notaries only, from format 6: this one holds files of a result for an open upload.
+    FoundOutputs {
+        /// The upload.
+        upload: JobId,
+        /// What they take of its disk.
+        bytes: u64,
+    },
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.

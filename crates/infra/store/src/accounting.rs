@@ -22,9 +22,9 @@ impl Store {
             .fold(self.me, NodeId::min)
     }
 
-    /// The parts and attachments that this notary's own volume has of a job.
-    pub async fn input_here(&self, job: JobId) -> Result<Vec<PieceRef>, Error> {
-        self.volume.names(job, Kind::Input).await
+    /// The objects that this notary's own volume has of a job.
+    pub async fn objects_here(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        self.volume.names(job, kind).await
     }
 
     /// How many rounds of garbage collection have begun.

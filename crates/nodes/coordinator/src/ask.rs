@@ -155,6 +155,9 @@ async fn answer(
             )
             .await
         }
+        (Requester::Notary(notary), Ask::FoundOutputs { upload, bytes }) => {
+            room::grant(shared, Command::FoundOutputs { upload, notary, bytes }).await
+        }
         (Requester::Notary(_), Ask::Grants) => {
             Reply::Grants(replica.read(|ledger| ledger.grants().into_iter().collect()).await?)
         }

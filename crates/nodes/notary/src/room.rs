@@ -48,7 +48,7 @@ impl Notary {
         self.ask_for_room(Ask::Grow { job: assignment.job, task, bytes }).await
     }
 
-    async fn ask_for_room(&self, ask: Ask) -> Result<(), Error> {
+    pub async fn ask_for_room(&self, ask: Ask) -> Result<(), Error> {
         match self.asker.ask(&ask).await? {
             Reply::Granted(Ok(())) => Ok(()),
             Reply::Granted(Err(Denial::ForNow(why))) => Err(Error::RoomTaken(why)),
@@ -62,7 +62,7 @@ impl Notary {
         let (mut disk_bytes, mut excesses) = (None, Excesses::default());
         let mut took_before = Duration::ZERO;
         // The round of garbage collection from which to try again, until every stored part has been charged.
-        let mut charge_from = Some(0);
+        let (mut charge_from, mut format) = (Some(0), self.store.format());
         loop {
             let began = Instant::now();
             let (disk, folders) = (self.store.disk_reserve(), Mutex::default());
@@ -76,7 +76,8 @@ impl Notary {
             }
             if disk.is_some() && self.is_measured.load(Relaxed) {
                 let round = self.store.collections();
-                if charge_from.is_some_and(|from| round >= from) {
+                let is_migrated = std::mem::replace(&mut format, self.store.format()) != format;
+                if is_migrated || charge_from.is_some_and(|from| round >= from) {
                     charge_from = (!self.charge_stored_parts().await).then_some(round + 1);
                 }
                 self.find_excesses(&mut excesses, &folders.into_inner().unwrap()).await;

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use assay_dataflow::JobId;
-use assay_protocol::{Ask, Reply};
-use assay_store::{LedgerQueries, Needed};
+use assay_protocol::{Ask, Reply, in_whole_blocks};
+use assay_store::{Kind, LedgerQueries, Needed};
 use futures::{TryStreamExt, stream};
 
 use crate::{error::Error, notary::Notary};
@@ -64,7 +64,7 @@ impl Notary {
         }
     }
 
-    /// Has the ledger grant the room for every part of an open upload that is on this disk. Returns whether all have it.
+    /// Has the ledger grant the room for every part and output of an open upload that is on this disk. Returns whether all have it.
     pub async fn charge_stored_parts(&self) -> bool {
         let Ok(jobs) = self.jobs().await else { return false };
         let mut is_done = true;
@@ -75,11 +75,16 @@ impl Notary {
     }
 
     async fn charge_parts_of(&self, job: JobId) -> Result<(), Error> {
-        let parts = self.store.input_here(job).await?;
-        if parts.is_empty() {
+        let parts = self.store.objects_here(job, Kind::Input).await?;
+        let files = self.store.objects_here(job, Kind::Result).await?;
+        if parts.is_empty() && files.is_empty() {
             return Ok(());
         }
         let upload = self.open_upload(job).await?;
+        if !files.is_empty() && self.store.format() >= 6 {
+            let bytes = files.iter().map(|file| in_whole_blocks(file.bytes, 1)).sum();
+            self.ask_for_room(Ask::FoundOutputs { upload: job, bytes }).await?;
+        }
         stream::iter(parts.into_iter().map(Ok))
             .try_for_each_concurrent(CHARGES_AT_ONCE, |part| self.charge(&upload, part))
             .await

@@ -28,7 +28,7 @@ impl OpenUpload {
         Some(&*self.upload.draft).filter(|_| !self.upload.has_unknown_size())
     }
 
-    fn working_bytes(&self) -> u64 {
+    pub(super) fn working_bytes(&self) -> u64 {
         working_bytes(&self.upload.draft, self.plan(), self.pieces.len() as u64)
     }
 }
@@ -59,7 +59,11 @@ impl Ledger {
         let quota = self.quota(&open.upload.owner).bytes;
         let most = quota.filter(|_| !open.upload.draft.program.attachments.is_empty());
         let more = most.map_or(wanted, |most| wanted.min(claim::with_shares(most))).saturating_sub(least);
-        Demand { least: Footprint::new(own_bytes, working.saturating_add(least)), more, is_final: false }
+        Demand {
+            least: Footprint::new(own_bytes, working.saturating_add(least).max(self.found_bytes(open))),
+            more,
+            is_final: false,
+        }
     }
 
     /// The grant for an upload, in place of any that it holds. An upload that has its claim keeps it, unless its input has outgrown
@@ -154,7 +158,10 @@ impl Ledger {
         if !open.has_claim {
             return;
         }
-        let grant = Footprint::new(dataset.bytes, open.working_bytes().min(dataset.grant.other));
+        let grant = Footprint::new(
+            dataset.bytes,
+            open.working_bytes().min(dataset.grant.other).max(self.found_bytes(open)),
+        );
         self.datasets.update(DatasetId::Input(id), |dataset| {
             dataset.grant = grant;
             dataset.upload_mut().has_claim = false;

@@ -153,6 +153,10 @@ impl Stores {
         self.capacity
     }
 
+    pub fn copies_of_results(&self) -> u64 {
+        self.capacity.map_or(1, |capacity| capacity.copies.other.into())
+    }
+
     /// Nothing is saved without a quorum. Were a disk of the last one forgotten, a larger one would seem to make more room.
     fn can_lose_a_disk(&self, copies: Copies) -> bool {
         self.disks.len() > usize::from(copies.quorum)

@@ -392,3 +392,22 @@ fn a_job_that_has_written_little_leaves_little_to_a_backup() {
     grid.finish(1, 0);
     assert_eq!(grid.free_mb(), 700);
 }
+
+#[test]
+fn the_result_of_a_reopened_upload_takes_room_from_others_and_not_from_that_upload() {
+    let mut grid = Grid::with_store();
+    grid.begin(1, given(100, 400));
+    assert!(grid.charge(1, piece(1, 100 * MB)));
+    grid.apply(Command::FoundOutputs {
+        upload: JobId(1),
+        notary: NodeId::from_bytes([9; 32]),
+        bytes: 400 * MB,
+    });
+    for _ in 0..2 {
+        grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed: std::time::Duration::from_secs(60) });
+    }
+    grid.reload();
+    assert_eq!((grid.ledger.room().kept_bytes / MB, grid.free_mb()), (500, 200));
+    grid.acknowledge(1, 100, 400);
+    grid.reload();
+}
