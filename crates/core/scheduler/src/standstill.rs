@@ -2,7 +2,7 @@
 //!
 //! The policies predict that room will come and that waits will end. This checks that they do, and uses none of their estimates.
 //! A job *moves* when the ledger takes an outcome that is [new work](is_new_work), or when a notary receives bytes from a worker that it has not had.
-//! Making a lost output again is no movement, or churn would hide every standstill.
+//! Making a lost output again is no movement, or churn would hide every standstill. Nor is a notary's run of what workers should have run.
 //!
 //! Each time that it has stood still for its [`patience`], one more step is taken. The earlier ones go on:
 //!
@@ -58,9 +58,7 @@ pub(crate) fn is_new_work(state: &State, job: &Job, id: TaskId, kind: AttemptKin
         task.status != OutputStatus::Current || state.stage(job.id, id.stage).pass.unmade.contains(&id.index);
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => is_unmade,
-        AttemptKind::Adjudicate => {
-            is_unmade || needs::needs_adjudication(job, id) || !task.auditors.is_empty()
-        }
+        AttemptKind::Adjudicate => needs::needs_adjudication(job, id) || !task.auditors.is_empty(),
         AttemptKind::Copy | AttemptKind::Prefetch => false,
         AttemptKind::Audit
         | AttemptKind::SpotCheck
@@ -249,7 +247,7 @@ pub(crate) fn note_outcome(state: &mut State, job: &Job, id: AttemptId) {
             if is_helper && job.feeds_a_shuffle(task.stage) {
                 alarm.readers_due = now + patience / 2;
             }
-            alarm.step.has_helped |= is_new_work || is_helper && is_first;
+            alarm.step.has_helped |= is_new_work || (is_helper || stands_in) && is_first;
             if alarm.step.to_help.is_empty() {
                 alarm.step.list_at = now;
             }

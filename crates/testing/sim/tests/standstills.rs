@@ -131,8 +131,8 @@ fn a_hostile_worker_brings_on_no_step_that_ends_the_work_of_others() {
 }
 
 /// The fleet and the job of `journal/runs/twenty-terabytes.md`, or one part in so many of each. The input is 3% larger than was declared, and
-/// a fifth of the workers are lost when the last mappers are due.
-fn twenty_terabytes(one_in: u32) -> Course {
+/// some of the workers are lost when the last mappers are due.
+fn twenty_terabytes(one_in: u32, lost_one_in: usize) -> Course {
     let second = Duration::from_secs(1);
     let mut grid =
         Sim::new(1, Timing { tick: second, heartbeat: second, chunk: second, ..Timing::default() });
@@ -159,15 +159,25 @@ fn twenty_terabytes(one_in: u32) -> Course {
     }
     grid.run_for(2 * MINUTE);
     grid.acknowledge(job);
-    grid.workers().into_iter().step_by(5).for_each(|who| grid.kill(who, true));
+    grid.workers().into_iter().step_by(lost_one_in).for_each(|who| grid.kill(who, true));
     follow(&mut grid, job, |_| {})
+}
+
+/// The patches in `planted` put back the causes of that job's stalls. It must then need the rule of progress, and still end.
+#[test]
+fn a_fifth_of_twenty_terabytes_on_tight_disks_never_stands_still() {
+    for course in [5, 2].map(|lost_one_in| twenty_terabytes(5, lost_one_in)) {
+        assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
+        assert_eq!(course.alarms, 0, "it took the rule of progress");
+    }
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn twenty_terabytes_on_tight_disks_never_stand_still_for_long() {
-    let course = twenty_terabytes(std::env::var("ONE_IN").map_or(1, |it| it.parse().unwrap()));
-    assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
+    for course in [5, 2].map(|lost_one_in| twenty_terabytes(1, lost_one_in)) {
+        assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
+    }
 }
 
 #[test]
