@@ -193,3 +193,18 @@ fn two_silent_workers_of_twelve_cost_seconds_on_disks_of_any_size() {
         assert!(silenced < calm + MINUTE / 3, "{disk_bytes} bytes: {silenced:?}, and not {calm:?}");
     }
 }
+
+#[test]
+fn a_withholder_among_three_never_stops_a_job_of_many_reducers_in_passes() {
+    for seed in 0..8 {
+        let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(200), ..Timing::default() });
+        grid.add_notary(MachineModel { cores: 3, ..MachineModel::NOTARY });
+        let machine = MachineModel { disk_bytes: 2_400_000 + seed * 150_000, cores: 1, ..MachineModel::HOME };
+        for behaviour in [Behaviour::Honest, Behaviour::Honest, Behaviour::Withholds] {
+            grid.add_worker(machine, behaviour);
+        }
+        let job = grid.submit(tidewater_job(1.2e7, 24, 500, 500).sealed_jointly());
+        let course = follow(&mut grid, job, |_| {});
+        assert!(course.longest_pause < 2 * MINUTE, "seed {seed}: {course:?}");
+    }
+}
