@@ -138,6 +138,10 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
 /// The lines' rates play no part. See journal/passes.md.
 fn width_max(state: &State, job: &Job, mappers: u8) -> Option<f64> {
     let reducers = job.pipeline.shuffled_to(mappers)?;
+    // Each pass would repeat all the passes of the earlier shuffle.
+    if (0..mappers).any(|earlier| state.stage(job.id, earlier).pass.is_partial()) {
+        return None;
+    }
     let reducer_bytes = estimate::input_bytes(state, job, reducers).max(1) as f64;
     let reducer_count = f64::from(reducer_count(job, mappers));
     let bytes = room_bytes(state, job, mappers, reducers, reducer_bytes * reducer_count);

@@ -275,7 +275,6 @@ impl<'a> PlacementSearch<'a> {
             state
                 .fleet
                 .ranked(job.id, pool)
-                .filter(|it| !standing::is_clogged(state, it, pool))
                 .all(|it| self.has_failed(it) || !self.may_take(it) || self.is_closed(it))
         };
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));

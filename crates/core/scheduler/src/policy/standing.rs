@@ -3,13 +3,7 @@
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
-use crate::state::{AttemptState, RunnerState, SlotPool, State};
-
-/// Whether late attempts fill all of a runner's slots. It may never give them back, so nothing must wait for its disk.
-pub(crate) fn is_clogged(state: &State, runner: &RunnerState, pool: SlotPool) -> bool {
-    let mut attempts = runner.attempts.iter().map(|id| &state.attempts[id]);
-    !runner.has_slot(pool, 1) && attempts.all(|it| it.is_late || it.pool != pool)
-}
+use crate::state::{AttemptState, RunnerState, State};
 
 /// Whether a job in passes does without this worker, if it can. One that finishes nothing always has the emptiest disk, and each
 /// pass would wait for it. Once its probation is over, or an outage has excused it, it gets one task with which to show that it works.
@@ -40,5 +34,4 @@ pub(crate) fn could_take_over(state: &State, job: &Job, failed: &AttemptState, w
     !has_failed(state, job, failed.task, worker)
         && state.attempts_at(job.id, failed.task).all(|it| it.runner != worker.id())
         && state.holders(job, failed.task).all(|holder| holder.id() != worker.id())
-        && !is_clogged(state, worker, failed.pool)
 }

@@ -49,7 +49,8 @@ pub(super) fn look(state: &mut State, job: &Job, elapsed: Duration, too_long: Du
         read.unpaid += elapsed;
         for (index, least) in read.least_missing.iter_mut().filter(|(_, least)| *least > 0.0) {
             let arrived = (*least - reading.missing_share(*index)).max(0.0);
-            let bytes = estimate::credible_bytes(state, job, TaskId::new(reading.stage, *index));
+            // The size is its worker's claim, but the notary has really received this share of it.
+            let bytes = job.task(TaskId::new(reading.stage, *index)).output.as_ref().map_or(0, |it| it.bytes);
             let worth = estimate::duration(arrived * bytes as f64 / MOVING_RATE_MIN);
             *least -= arrived;
             read.unpaid = read.unpaid.saturating_sub(worth);

@@ -298,3 +298,15 @@ fn a_mapper_cannot_count_on_being_the_one_to_run_its_task_for_the_next_pass() {
         again.iter().filter(|it| first.iter().any(|own| (own.task, own.who) == (it.task, it.who))).count();
     assert!(again.len() >= 80 && repeated <= 10, "{repeated} of {}", again.len());
 }
+
+#[test]
+fn the_passes_of_successive_shuffles_do_not_multiply() {
+    let mut model = assay_sim::deadlocks::later_shuffle_pipeline(12_000_000, 24);
+    let step = assay_sim::StageModel { edge: Edge::AllToAll, ..model.stages[1].clone() };
+    model.stages.splice(1..2, vec![step; 4]);
+    let mut grid = grid_of(6, MachineModel { disk_bytes: 2_000_000, ..MachineModel::HOME });
+    let job = grid.submit(model.with_proof_method(ProofMethod::FullAudit(0)).with_tasks_of(0, 0..6));
+    wait(&mut grid, |grid| grid.job(job).ending.is_some() || grid.assigned().len() > 20 * 6 * 24);
+    println!("{} {:?} {:?}", grid.assigned().len(), grid.now(), grid.job(job).progress);
+    assert!(grid.is_right(job), "{:?}", grid.job(job).progress);
+}

@@ -74,14 +74,15 @@ fn a_holder_that_starves_a_notary_is_left_out_for_a_while_and_one_that_is_busy_w
     fixture.commit_stage(0);
     fixture.stage(MAPPER).summary = Default::default();
     added_in(&mut fixture, PATIENCE_S + 5);
+    // These tables are far larger than any estimate believes.
     let [served, ..] = [(0, 1), (1, 1), (2, 2)].map(|(index, worker)| {
-        fixture.commit(worker, TaskId::new(1, index), MB);
+        fixture.commit(worker, TaskId::new(1, index), 200 * MB);
         fixture.state.task_mut(JOB, TaskId::new(1, index)).available = false;
         fixture.begin(NOTARY, TaskId::new(1, index), AttemptKind::Seal)
     });
     for second in 0..70 {
         let mut missing = Missing::all(1);
-        missing.set_bytes(0, MB - second * 12_500, MB);
+        missing.set_bytes(0, 200 * MB - second * 12_500, 200 * MB);
         fixture.state.note_progress(served, &missing);
         added_in(&mut fixture, 1);
     }
