@@ -34,7 +34,7 @@ The link is just as full either way, so we first thought that the order could no
 - each holder is measured at a twentieth of its line. The fleet's typical rate sank from 450 to 107 kB/s in a calm run, and outputs were copied from holders who were not at fault.
 
 ## What a stalling holder can do
-A read counts for its size over its age, once that is less than a good line's rate. So a holder who stalls takes half of a place after twice the honest time, and a tenth after ten times. It needs no timer.
+A read counts for its size over half of its age, once that is less than a good line's rate. So a holder who stalls takes half of a place after four times the honest time, and a tenth after twenty times. It needs no timer.
 
 ## Wrong guesses
 - That timings are useless once the mappers are done. Where the uplinks are scarce, newcomers take over lost work, and without their timings one seed of simulated `pilot` took 1.79 times its floor, over its limit of 1.75. Both rules now apply only where all uplinks together carry more than twice the notaries' link.

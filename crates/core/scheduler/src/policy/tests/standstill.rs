@@ -80,7 +80,7 @@ fn a_holder_that_starves_a_notary_is_left_out_for_a_while_and_one_that_is_busy_w
         fixture.state.task_mut(JOB, TaskId::new(1, index)).available = false;
         fixture.begin(NOTARY, TaskId::new(1, index), AttemptKind::Seal)
     });
-    for second in 0..70 {
+    for second in 0..100 {
         let mut missing = Missing::all(1);
         missing.set_bytes(0, 200 * MB - second * 12_500, 200 * MB);
         fixture.state.note_progress(served, &missing);
