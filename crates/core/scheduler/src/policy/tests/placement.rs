@@ -170,3 +170,11 @@ fn a_mapper_finds_the_worker_with_a_share_left_behind_a_thousand_idle_ones_witho
     fixture.stage(MAPPER).shares = Some(Apportionment { level, dials: 0.0 });
     assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Assign(node(0)));
 }
+
+#[test]
+fn a_task_that_seems_to_fit_nowhere_does_not_go_to_a_stallers_empty_disk() {
+    let mut fixture = two_workers();
+    fixture.change(0, |worker| (worker.disk_bytes, worker.is_stalling) = (2 * MB, true));
+    fixture.change(1, |worker| worker.disk_bytes = MB);
+    assert_eq!(place(&mut fixture, AttemptKind::Produce), Placement::Assign(node(1)));
+}
