@@ -2,7 +2,7 @@
 
 - **Problem.** [Grants](grants.md) rested on a model in which copies lie evenly and every file in a notary's folder has a grant. Nothing held that against the disks. Independent checks found nine bugs of room, and in most a job within its claim waited for ever.
 - **Decision.** A file counts as room only if it has a grant, or gives way. A disk counts only for what placement will put on it before a save fails. The store itself removes surplus copies.
-- **Result.** A test fills seven layouts of disks by the real placement, with 42 inputs each, and then stores the largest claim that the ledger allows. In format 5, 81 of the 244 that were admitted got stuck. In format 6, none of 219 does.
+- **Result.** A test fills seven layouts of disks by the real placement, with 42 inputs each, and then stores the largest claim that the ledger allows. In format 5, 81 of the 244 that were admitted got stuck. In format 6, none does, and more fit.
 - **Status.** Current.
 
 ## Which files count
@@ -23,7 +23,7 @@ And an upload whose parts count as another's could never be closed on a half-ful
 A save fails once fewer than a quorum of disks have room. So all but the last few count in full, and the question is how much those few hold by then.
 
 - **Sites.** With two sites, a disk fills as many times more slowly as its site has disks. With many sites, or for a third copy, all fill more alike. The ledger works out both ends, and takes the smaller.
-- **Hashing.** What one disk gets has a standard deviation of at most half the root of the sum of the parts' squared sizes. The margin is four of those for each of the last disks, at most the whole input, less half of the scratch. For 36,000 equal parts on a few disks that is nothing.
+- **Hashing.** What one disk gets has a standard deviation of at most half the root of the sum of the parts' squared sizes. The margin is four and a half of those for each of the last disks, less the scratch. It is at most the whole input, less half of the scratch. Four, less half the scratch, refused two jobs of 64 and 128 parts that fit. Four, less all of it, let an input of five parts get stuck. For 36,000 equal parts on a few disks that is nothing.
 
 | Option | Verdict |
 |---|---|

@@ -70,7 +70,9 @@ fn entries(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
         listed => listed.with_context(|| format!("cannot read {}", dir.display()))?,
     };
     // The folder may be a disk of its own.
-    paths.retain(|path| !path.ends_with("lost+found") && !path.ends_with(DONE));
+    paths.retain(|path| {
+        !path.ends_with("lost+found") && !path.ends_with(DONE) && !path.ends_with(Config::RESTORE_DRAFT)
+    });
     let is_replaced = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with(Config::BEFORE_RESTORE);
     paths.retain(|path| !path.file_name().is_some_and(is_replaced));
     Ok(paths)
@@ -89,7 +91,13 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Op
     }
     // We hold the folder's lock, so a draft is that of a restore which was interrupted.
     for parent in ["", "store", Config::INCOMING] {
-        fs::remove_dir_all(config.dir.join(parent).join(Config::RESTORE_DRAFT)).ok();
+        let draft = config.dir.join(parent).join(Config::RESTORE_DRAFT);
+        if fs::remove_dir_all(&draft).is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!(
+                ?draft,
+                "an interrupted restore has left this folder, which takes room; delete it as root"
+            );
+        }
     }
     // A notary whose disk is full must still start.
     if let Err(error) = note_moves(config) {

@@ -123,13 +123,17 @@ impl Capacity {
         whole_on_a_quorum.max(spread).clamp((-i64::MAX).into(), i64::MAX.into()) as i64
     }
 
-    /// By how much hashing may leave the last stores short of their share, beyond what half the scratch makes up for.
+    /// By how much hashing may leave the last stores short of their share, beyond what the scratch makes up for.
     fn lag(self, used: Footprint, hashed: Footprint) -> i128 {
-        // A store's standard deviation is at most half of this root, so the margin is four of them.
+        // A store's standard deviation is at most half of this root, so the margin is four and a half of them.
         let root = used.unevenness.saturating_add(hashed.unevenness).isqrt();
-        let each = (2 * root * DISK_BLOCK_BYTES).min(used.input.saturating_add(hashed.other));
-        let slack = i128::from(self.scratch_bytes / 2) * i128::from(self.copies.other);
-        (i128::from(each) * i128::from(self.copies.quorum - 1) - slack).max(0)
+        let beyond = |each: u64, slack: u64| {
+            i128::from(each) * i128::from(self.copies.quorum - 1)
+                - i128::from(slack) * i128::from(self.copies.other)
+        };
+        // So rare a case may take all the scratch. That a store gets none of a few objects is common, and may take only half.
+        let rare = beyond(root * DISK_BLOCK_BYTES / 4 * 9, self.scratch_bytes);
+        rare.min(beyond(used.input.saturating_add(hashed.other), self.scratch_bytes / 2)).max(0)
     }
 }
 

@@ -149,3 +149,22 @@ fn what_is_free_beside_a_result_of_one_large_file_can_be_stored() {
     };
     assert_eq!([5, 6].map(fits_in), [false, true]);
 }
+
+#[test]
+fn the_largest_sizes_that_are_accepted_overflow_no_sum_on_the_largest_disks() {
+    let (mut grid, disks) = (Grid::new(), Disks((0..5).map(|at| (u64::MAX, at % 2)).collect()));
+    (0..5).for_each(|at| _ = disks.report(&mut grid, at, disks.copies()));
+    begin_backup(&mut grid, 7);
+    let bytes = (1 << 50) - MB;
+    let accepted = (1..20_000).take_while(|&job| {
+        let grow = Command::Grow { job: JobId(job), task: TASK, bytes, at: 0 };
+        grid.begin(job, given(0, 0));
+        let has_room = grid.charge(job, piece(1, bytes))
+            && grid.submit(job, &[piece(1, bytes)]) == Outcome::Done
+            && grid.apply(grow) == Outcome::Done;
+        grid.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+        has_room
+    });
+    assert!((1000..10_000).contains(&accepted.count()));
+    grid.reload();
+}

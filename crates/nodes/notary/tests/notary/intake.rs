@@ -308,4 +308,8 @@ async fn a_notary_that_starts_deletes_the_drafts_of_an_interrupted_restore() {
     }
     grid.start_notary(0).await.unwrap();
     assert!(!drafts.iter().any(|draft| draft.exists()));
+
+    grid.stop_notary(0);
+    fs::write(&drafts[2], "like a folder of root's, this is not deleted").unwrap();
+    grid.start_notary(0).await.unwrap();
 }
