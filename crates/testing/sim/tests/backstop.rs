@@ -101,16 +101,23 @@ fn a_short_search_finds_no_strategy_that_holds_a_job_past_its_bound() {
 }
 
 /// On lines this slow the first job fills the fleet for hours, so the second does not get its turn.
-#[test]
-fn the_backstop_serves_a_job_that_is_not_admitted() {
+fn serve_a_second_job(notary: MachineModel) -> (Sim, assay_dataflow::JobId) {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    // With room for its outputs, the notaries would soon run all of the first job.
-    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 1000, ..MachineModel::NOTARY }));
+
+    (0..3).for_each(|_| _ = grid.add_notary(notary));
     (0..4).for_each(|_| _ = grid.add_worker(MachineModel::HOME.with_links_times(1e-4), Behaviour::Honest));
     grid.step();
     grid.submit(tidewater_job(1e7, 256, 4, 4));
     let second = grid.submit(tidewater_job(2e6, 2, 2, 2));
     let is_served = |grid: &Sim| grid.assigned().iter().any(|it| it.job == second);
     assert!(grid.run_until(Duration::from_secs(600), is_served));
+    (grid, second)
+}
+
+#[test]
+fn the_backstop_serves_a_job_that_is_not_admitted() {
+    // With room for its outputs, the notaries soon run all of the first job.
+    serve_a_second_job(MachineModel::NOTARY);
+    let (grid, second) = serve_a_second_job(MachineModel { disk_bytes: 1000, ..MachineModel::NOTARY });
     assert!(grid.activity().jobs[&second].waits_for.is_some() && grid.totals().rescues > 0);
 }

@@ -70,7 +70,12 @@ fn a_job_ends_within_minutes_however_many_pcs_stop_moving_pieces() {
     for disk_bytes in [10_000_000, 1 << 40] {
         for pcs in [2, 5, 8] {
             let course = firewalled(pcs, disk_bytes, Duration::MAX);
-            assert!(course.took < 15 * MINUTE, "{pcs} PCs of {disk_bytes} bytes: {course:?}");
+            // That one crawls, and seldom stops (journal/standstills.md).
+            let minutes = if (pcs, disk_bytes) == (5, 10_000_000) { 15 } else { 10 };
+            assert!(
+                course.took < minutes * MINUTE && course.longest_pause < 4 * MINUTE,
+                "{pcs} PCs of {disk_bytes} bytes: {course:?}"
+            );
         }
     }
 }
@@ -164,19 +169,13 @@ fn twenty_terabytes(one_in: u32, lost_one_in: usize) -> Course {
 }
 
 /// The patches in `planted` put back the causes of that job's stalls. It must then need the rule of progress, and still end.
+/// With `ASSAY_FULL_SIZE` set it is the whole job, which takes over ten minutes.
 #[test]
 fn a_fifth_of_twenty_terabytes_on_tight_disks_never_stands_still() {
-    for course in [5, 2].map(|lost_one_in| twenty_terabytes(5, lost_one_in)) {
+    let one_in = if std::env::var_os("ASSAY_FULL_SIZE").is_some() { 1 } else { 5 };
+    for course in [5, 2].map(|lost_one_in| twenty_terabytes(one_in, lost_one_in)) {
         assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
         assert_eq!(course.alarms, 0, "it took the rule of progress");
-    }
-}
-
-#[test]
-#[ignore = "it takes minutes"]
-fn twenty_terabytes_on_tight_disks_never_stand_still_for_long() {
-    for course in [5, 2].map(|lost_one_in| twenty_terabytes(1, lost_one_in)) {
-        assert!(course.longest_pause < 15 * MINUTE, "{course:?}");
     }
 }
 

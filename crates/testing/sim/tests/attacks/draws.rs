@@ -17,6 +17,29 @@ fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
     assert!(grid.job(job).task(TaskId::new(1, 0)).disputed && auditors(&grid).is_empty());
 }
 
+/// Its transfers take so long that a notary may help before the audit has run late, or has even been drawn.
+#[test]
+fn a_job_that_stands_still_for_an_auditor_gets_no_new_draw() {
+    let (mut grid, _) = grid(5, Behaviour::Honest);
+    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
+    let (mut drawn, mut went_to_notary) = (Vec::new(), false);
+    while grid.job(job).ending.is_none() && grid.now() < 100 * HOUR {
+        let task = grid.job(job).task(TaskId::new(1, 0));
+        went_to_notary |= task.disputed || task.adjudicated;
+        if drawn.is_empty() && !task.auditors.is_empty() {
+            drawn = task.auditors.clone();
+            let is_drawn =
+                |&who: &NodeIndex| grid.ledger().members().account_of(grid.id_of(who)) == Some(drawn[0]);
+            let starved = grid.workers().into_iter().find(is_drawn).unwrap();
+            grid.set_behaviour(starved, Behaviour::Stalls);
+        } else {
+            assert!(task.auditors == drawn || task.auditors.is_empty());
+        }
+        grid.step();
+    }
+    assert!(went_to_notary && grid.is_right(job));
+}
+
 #[test]
 fn an_auditor_that_is_always_about_to_return_is_not_waited_for_for_ever() {
     let (mut grid, attacker) = grid(2, Behaviour::Honest);

@@ -108,6 +108,7 @@ fn reducers_that_wait_for_a_mapper_keep_no_other_job_from_a_slot() {
         let submitted = grid.now();
         jobs.into_iter().for_each(|job| finish(&mut grid, job));
         assert!(grid.now() - submitted < MINUTE, "it may have taken the backstop");
+        assert!(grid.activity().jobs[&stuck].stages[1].running >= 16, "its reducers have left their slots");
         assert_eq!(grid.activity().jobs[&stuck].stages[0].held, 2);
     }
 }
