@@ -27,7 +27,7 @@ Let *n* be the number of owners: two or three. Take any run, with any pauses, an
 - A witness's deletion that was marked before that look had ended before it, so the copy that was read had survived it, or was new.
 - A deletion that was marked after that look would be later than *t*. There is none.
 
-So *n* good copies remain that no shedding deletes. The argument uses no clock and no timeout, and does not ask that two notaries agree on the owners. If they do not, both may keep their copies for a round.
+So *n* good copies remain that no shedding deletes. The argument uses no clock and no timeout, and does not ask that two notaries agree on the owners. Two that are marked at once may both keep their copies for a round, so a random pause puts their rounds out of step.
 
 | Case | Why it holds |
 |---|---|

@@ -53,7 +53,7 @@ pub(crate) const CHECKLIST_SAVE_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const COLLECT_EVERY: Duration = Duration::from_secs(15);
 /// How often a notary looks for surplus copies, while its disk has room.
 pub(crate) const SHED_EVERY: Duration = Duration::from_secs(30);
-/// While room is wanted, it pauses after each round for as long as that took, within these bounds.
+/// While room is wanted, it pauses after each round for one to four times as long as that took, taken within these bounds.
 pub(crate) const SHED_REST_MIN: Duration = Duration::from_secs(1);
 pub(crate) const SHED_REST_MAX: Duration = Duration::from_secs(30);
 /// A write that was given up may still land. What lands later than this is freed at the notary's next start.

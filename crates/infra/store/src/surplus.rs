@@ -78,7 +78,9 @@ impl Store {
                 tracing::debug!(%error, "surplus copies are left for later");
             }
             pause = SHED_EVERY.max(began.elapsed() * SHEDDING_ONE_IN);
-            sleep(began.elapsed().clamp(SHED_REST_MIN, SHED_REST_MAX)).await;
+            // Stand-ins whose rounds kept in step would keep refusing to be each other's witnesses.
+            let rest = began.elapsed().clamp(SHED_REST_MIN, SHED_REST_MAX);
+            sleep(rest + rest * (RandomState::new().hash_one(()) % 300) as u32 / 100).await;
         }
     }
 

@@ -204,6 +204,10 @@ fn the_copies_that_stood_in_for_a_notary_go_once_it_is_back() {
     let saved = parts(&cluster);
     cluster.restart("notary-2").and_then(|()| cluster.await_trusted()).unwrap();
     let has_two_of_each = || {
+        let returned = assay_store::inventory(&cluster.node("notary-2").unwrap().dir.join("store"));
+        if !saved.iter().any(|part| returned.contains(part)) {
+            return Ok(None);
+        }
         let now = parts(&cluster);
         Ok(saved.iter().all(|part| now.iter().filter(|&it| it == part).count() == 2).then_some(()))
     };
