@@ -51,3 +51,26 @@ fn say(line: &str) {
 fn withheld_seals_stop_job_in_passes() {
     expect_failure("withheld-seals-stop-job-in-passes", "no task has run");
 }
+
+#[test]
+fn restore_publishes_again() {
+    expect_failure("restore-publishes-again", "a stranger gets");
+}
+
+#[test]
+fn earlier_files_stop_restore() {
+    expect_failure("earlier-files-stop-restore", "empty disks");
+}
+
+#[test]
+fn comments_make_second_job() {
+    expect_failure("comments-make-second-job", "comment lines");
+}
+
+#[test]
+fn old_key_finds_wrong_import() {
+    match std::env::var_os("ASSAY_OLD") {
+        Some(_) => expect_failure("old-key-finds-wrong-import", "the old job"),
+        None => say("NOT RUN old-key-finds-wrong-import: set ASSAY_OLD to the program of 0.5.0"),
+    }
+}

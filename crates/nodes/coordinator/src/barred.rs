@@ -3,7 +3,6 @@
 //! Each coordinator keeps a list of the revoked tokens and invitations, and of the suspended accounts, beside its ledger. No backup
 //! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
-//! It names the results that were unpublished too, which would otherwise be public again.
 
 use std::{
     collections::BTreeSet,
@@ -18,7 +17,6 @@ use std::{
 use anyhow::Context;
 use assay_api::{Cause, Problem};
 use assay_commitment::Hash;
-use assay_dataflow::JobId;
 use assay_ledger::{Admin, Command, Ledger};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, task::spawn_blocking};
@@ -51,11 +49,6 @@ struct List {
     tokens: BTreeSet<Hash>,
     invitations: BTreeSet<Hash>,
     accounts: BTreeSet<String>,
-    #[serde(default)]
-    unpublished: BTreeSet<JobId>,
-    /// Those that this process last saw published. A restore can take a publication back too, and that is nobody's wish.
-    #[serde(skip)]
-    published: BTreeSet<JobId>,
 }
 
 impl List {
@@ -67,17 +60,13 @@ impl List {
         self.tokens.extend(other.tokens);
         self.invitations.extend(other.invitations);
         self.accounts.extend(other.accounts);
-        self.unpublished.extend(other.unpublished);
         self
     }
 
-    /// Only a pardon takes anybody off the list, and only a new publication a result.
+    /// Only a pardon takes anybody off the list.
     fn updated_by(&self, ledger: &Ledger) -> Self {
         let mut kept = self.clone();
         kept.accounts.retain(|name| ledger.members().find(name).is_none());
-        let published = ledger.jobs().filter(|job| job.publication.is_some()).map(|job| job.id).collect();
-        kept.unpublished = &(&self.unpublished | &self.published) - &published;
-        kept.published = published;
         kept.union(Self::of(ledger))
     }
 
@@ -96,7 +85,6 @@ impl List {
                 .filter(|(_, it)| it.suspended)
                 .map(|(_, it)| it.name.clone())
                 .collect(),
-            ..Self::default()
         }
     }
 
@@ -110,13 +98,11 @@ impl List {
             .accounts
             .iter()
             .filter(|name| members.find(name).is_some_and(|id| !members.account(id).suspended));
-        let public_again = self.unpublished.iter().filter(|&&job| ledger.published(job).is_some());
         let revocations =
             tokens.copied().map(Admin::RevokeToken).chain(invitations.copied().map(Admin::RevokeInvitation));
         revocations
             .chain(accounts.cloned().map(|account| Admin::Suspend { account }))
             .map(Command::Admin)
-            .chain(public_again.map(|&job| Command::SetPublication(job, None)))
             .collect()
     }
 }

@@ -101,8 +101,8 @@ fn no_store_is_saved_while_it_is_being_migrated() {
     let mut grid = Upgrade { cluster, reads: Reads::new("100K", 1) };
     grid.install_on_host(0, &NEXT);
     let store = grid.cluster.node("notary-0").unwrap().dir.join("store");
-    // More than a pipe holds.
-    fs::write(store.join("large"), vec![0; 8 << 20]).unwrap();
+    // More than a pipe holds, under a name that a backup takes and no notary reads.
+    fs::write(store.join("RETENTION"), vec![0; 8 << 20]).unwrap();
     grid.next_client(["cluster", "begin-backup"]).succeed().unwrap();
     let save = || {
         let mut save = NEXT.command(["backup-host", "-", "--notary"]);

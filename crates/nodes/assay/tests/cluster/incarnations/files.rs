@@ -142,23 +142,6 @@ fn a_host_is_not_restored_alone_while_the_new_ones_of_its_settings_lack_the_ledg
 }
 
 #[test]
-fn a_result_that_was_unpublished_stays_so_after_a_whole_restore_unless_it_was_published_again() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
-    let [private, public] = [1, 2].map(|seed| finished_job(&cluster, seed));
-    let order = |verb, job| _ = run(&cluster, &format!("job {verb} {job}")).unwrap();
-    [private, public].into_iter().for_each(|job| order("publish", job));
-    back_up(&cluster, 1);
-    [private, public].into_iter().for_each(|job| order("unpublish", job));
-    order("publish", public);
-    stop(&mut cluster, 0);
-    on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
-    start(&mut cluster, 0);
-    cluster.await_trusted().unwrap();
-    let page = |job| block_on(reqwest::get(format!("{}/v1/public/results/{job}", cluster.manifest().api[0])));
-    assert_eq!([private, public].map(|job| page(job).unwrap().status().as_u16()), [404, 200]);
-}
-
-#[test]
 fn the_backup_of_a_coordinator_that_has_lost_its_stamp_can_be_restored() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
     let stamp = cluster.node("coordinator-0").unwrap().dir.join("FORMAT");
