@@ -30,6 +30,8 @@ use crate::{
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A large store is measured less often: that takes at most one part in this many of the time.
 const MEASURING_ONE_IN: u32 = 200;
+/// Less than this comes and goes on a full disk all the time.
+const FREED_BYTES_MIN: u64 = 1 << 20;
 /// The folders beside the store whose files give way to it.
 const YIELDING_FOLDERS: [&str; 4] = ["spool", "scratch", "shelf", "imports"];
 
@@ -82,7 +84,8 @@ impl Notary {
                 }
                 self.find_excesses(&mut excesses, &folders.into_inner().unwrap()).await;
             }
-            sleep(MEASURE_EVERY.max(took.saturating_sub(MEASURE_EVERY / 10) * MEASURING_ONE_IN)).await;
+            let longest = took.saturating_sub(MEASURE_EVERY / 10) * MEASURING_ONE_IN;
+            rest(longest, || disk.as_ref()?.room_bytes()).await;
         }
     }
 
@@ -145,6 +148,17 @@ impl Notary {
             most_bytes: own.saturating_add(free_before.max(free_after)),
             is_whole,
         })
+    }
+}
+
+/// Waits for the next measure. If a disk's free room has doubled, somebody may have made it for a job that is about to ask.
+async fn rest(longest: Duration, free_bytes: impl Fn() -> Option<u64>) {
+    let doubled = free_bytes().map_or(u64::MAX, |bytes| bytes.saturating_mul(2).max(FREED_BYTES_MIN));
+    for _ in 0..longest.div_duration_f64(MEASURE_EVERY).max(1.0) as u64 {
+        sleep(MEASURE_EVERY).await;
+        if free_bytes() > Some(doubled) {
+            return;
+        }
     }
 }
 
@@ -231,5 +245,15 @@ mod tests {
         assert_eq!(after(Some(50), [between(70, 70), between(30, 30)]).await, Some(50));
         assert_eq!(after(Some(50), [between(900, 910), between(890, 900)]).await, Some(890));
         assert_eq!(after(Some(50), [between(10, 20), between(10, 10)]).await, Some(20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_seldom_measured_is_measured_at_once_when_room_has_been_made() {
+        for (later_bytes, rest_s) in [(11 << 20, 600), (21 << 20, 3)] {
+            let began = tokio::time::Instant::now();
+            let free_bytes = || Some(if began.elapsed().as_secs() < 3 { 10 << 20 } else { later_bytes });
+            rest(Duration::from_secs(600), free_bytes).await;
+            assert_eq!(began.elapsed().as_secs(), rest_s);
+        }
     }
 }

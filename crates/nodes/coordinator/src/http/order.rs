@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{rotation, shared::Shared};
 
-/// Notaries measure their disks every second.
-const MEASURES_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(2);
+/// Notaries measure their disks every second, and on a busy host it takes some more until that is logged.
+const MEASURES_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(4);
 
 /// Get the mark of the changes so far, for the header that keeps a change from taking effect late.
 #[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
