@@ -35,6 +35,13 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 5. [The ledger checks owners, in a new format](format-5.md), and [one job's panic stops no other](quarantine.md).
 6. [Each admitted hole has been judged](admitted-holes.md).
 
+## The rules of 0.7.0
+
+1. [A job that has stopped moving is made to move](standstills.md). [Caps follow what the leader assigned](caps-follow-assignments.md), and [a reader that fetches from nobody loses its vote](cut-off-readers.md).
+2. [Room that is granted is really there](real-room.md), [surplus copies are shed](shedding-surplus-copies.md), and [the door has a queue](door-queue.md). That took [a new format](format-6.md).
+3. [A whole restore goes back to the first host's ledger](restore-point.md).
+4. [Release builds check for overflows](overflow-checks.md).
+
 [Our worst guesses](wrong-guesses.md) had one thing in common. Each bug that was found has a file in [`bugs/`](bugs/README.md). Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
 
 ## All decisions
@@ -184,6 +191,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [twenty-terabytes](runs/twenty-terabytes.md) | 1, 4 and 20 TB on real machines, and what each run broke. |
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |
 | [sixth-release](runs/sixth-release.md) | Mending the losses and wrong answers of 0.5.0: what the checks found before and after, and the leads that are left. |
+| [seventh-release](runs/seventh-release.md) | Mending the stalls and false grants of 0.6.0: what the checks found, what it cost, and what is left. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |

@@ -25,9 +25,11 @@ A limit was also often written into the documents where a few lines would have m
 | [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
 | [accented-metadata-hangs-import](accented-metadata-hangs-import.md) | An accented letter in an object's metadata kept its import waiting for ever |
 | [acknowledgement-frequency](acknowledgement-frequency.md) | Could a hostile peer crash a worker through QUIC's request for fewer acknowledgements? |
+| [activation-on-full-disk-stops-coordinator](activation-on-full-disk-stops-coordinator.md) | `cluster activate` stopped a coordinator whose disk was full |
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
 | [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
+| [all-copies-said-of-damaged-file](all-copies-said-of-damaged-file.md) | "All its copies" is said of a file that was damaged since it was last read |
 | [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
 | [answer-from-before-a-restore](answer-from-before-a-restore.md) | An answer from before a restore could convict its honest signer |
 | [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
@@ -38,6 +40,7 @@ A limit was also often written into the documents where a few lines would have m
 | [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
 | [backup-across-activation](backup-across-activation.md) | A backup of a store that was being migrated lacked files |
 | [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
+| [backup-lacks-ledgers-stamp](backup-lacks-ledgers-stamp.md) | A backup succeeded, and could not be restored |
 | [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
 | [backup-of-a-cold-restored-store](backup-of-a-cold-restored-store.md) | A store from a plain copy was saved before it had caught up |
@@ -69,6 +72,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
 | [bucket-replies](bucket-replies.md) | A notary did not start on a server without `DeleteObjects` |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
+| [bucket-restore-needs-stamp](bucket-restore-needs-stamp.md) | No notary started after a restore, if the bucket had lost its stamp |
 | [bucket-stays-lost](bucket-stays-lost.md) | A job that was put back into the bucket was called lost for up to an hour more |
 | [bucket-tls-error-hides-cause](bucket-tls-error-hides-cause.md) | A bucket's bad certificate was reported as an outage with no cause |
 | [busy-worker-locked-out](busy-worker-locked-out.md) | A busy worker could never join again |
@@ -76,6 +80,7 @@ A limit was also often written into the documents where a few lines would have m
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
+| [claim-outlives-its-disk](claim-outlives-its-disk.md) | A job could be acknowledged on a claim whose room had gone |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
 | [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
@@ -85,6 +90,7 @@ A limit was also often written into the documents where a few lines would have m
 | [closing-connections-exhaust-memory](closing-connections-exhaust-memory.md) | A stranger could fill a worker's memory with connections that were closing |
 | [cold-backup-unpack](cold-backup-unpack.md) | The runbook's steps found nothing in its own cold backup, and no ledger once every host had retired |
 | [comment-swallows-header](comment-swallows-header.md) | A FASTA comment swallowed the next record's header |
+| [comments-make-second-job](comments-make-second-job.md) | A repeat of FASTA with comments is refused, or makes a second job |
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
@@ -101,12 +107,14 @@ A limit was also often written into the documents where a few lines would have m
 | [damaged-incarnation-keeps-host-out](damaged-incarnation-keeps-host-out.md) | One damaged byte in `INCARNATION` kept a coordinator out |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [damaged-snapshot-blocks-catch-up](damaged-snapshot-blocks-catch-up.md) | A running coordinator never noticed damage to its snapshot |
 | [damaged-stamp-looks-newer](damaged-stamp-looks-newer.md) | A damaged `FORMAT` file passed for a later release's |
 | [dashboard-calls-stale-fleet-live](dashboard-calls-stale-fleet-live.md) | After a leader died, the dashboard called an empty fleet live |
 | [dashboard-shows-wrong-job](dashboard-shows-wrong-job.md) | The dashboard showed another job, and wrong states |
 | [dataset-and-files-other-root](dataset-and-files-other-root.md) | A pipeline on a dataset and more files did not give the root of its files |
 | [dataset-changes-pipeline-answer](dataset-changes-pipeline-answer.md) | A pipeline answered differently for a dataset than for its files |
 | [dataset-deleted-by-one-digit](dataset-deleted-by-one-digit.md) | A dataset could be deleted by one digit of its id |
+| [dataset-expires-under-its-job](dataset-expires-under-its-job.md) | A dataset that a pipeline read beside other input expired early |
 | [dataset-ignores-quality-offset](dataset-ignores-quality-offset.md) | A dataset that was masked in one encoding was counted in the other |
 | [dataset-job-key-refused](dataset-job-key-refused.md) | The key of a job on a dataset was refused once the dataset's own job had ended |
 | [dataset-list-freezes-coordinators](dataset-list-freezes-coordinators.md) | Listing datasets took every coordinator down |
@@ -127,10 +135,12 @@ A limit was also often written into the documents where a few lines would have m
 | [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
 | [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
 | [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
+| [earlier-files-stop-restore](earlier-files-stop-restore.md) | A whole restore does not start if most files are of an earlier incarnation |
 | [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
 | [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
 | [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
+| [empty-jobs-fill-store-in-backup](empty-jobs-fill-store-in-backup.md) | During a backup, jobs that wrote nothing filled the store |
 | [empty-reply-drops-file](empty-reply-drops-file.md) | A file that an archive sent empty was left out of the job |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
 | [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
@@ -138,9 +148,11 @@ A limit was also often written into the documents where a few lines would have m
 | [error-page-ends-listing](error-page-ends-listing.md) | One error page ended a bucket's listing |
 | [error-page-taken-for-file](error-page-taken-for-file.md) | An error page was taken for a bucket's object, or discarded an upload |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
+| [expired-upload-erases-dataset](expired-upload-erases-dataset.md) | A reopened upload that expired erased a failed job's dataset |
 | [failed-backup-restores-as-whole](failed-backup-restores-as-whole.md) | The output of a `backup-host -` that had failed was a well-formed backup |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
 | [failed-statfs-invents-room](failed-statfs-invents-room.md) | A failed `statfs` gave the store 9 EB of room |
+| [false-table-blocks-its-own-seal](false-table-blocks-its-own-seal.md) | Nothing checked a table whose graph task could not finish |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
 | [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
 | [fasta-comments-read-as-bases](fasta-comments-read-as-bases.md) | The letters of a FASTA comment were counted as bases |
@@ -165,6 +177,7 @@ A limit was also often written into the documents where a few lines would have m
 | [forged-first-key](forged-first-key.md) | A thief could make workers take their own grid for another |
 | [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
 | [four-hosts-restore-forks](four-hosts-restore-forks.md) | Of four restored coordinators, the last to start could stay out |
+| [freed-room-refused](freed-room-refused.md) | A job was refused just after the operator had made room |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
 | [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
 | [full-disk-blocks-running-worker](full-disk-blocks-running-worker.md) | A running worker left its owner's disk full for an hour |
@@ -174,6 +187,7 @@ A limit was also often written into the documents where a few lines would have m
 | [full-disk-stops-coordinator](full-disk-stops-coordinator.md) | A quick copy of a file stopped a coordinator |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
 | [full-disk-strands-capped-worker](full-disk-strands-capped-worker.md) | A worker with a data cap filled its owner's disk, and never freed it |
+| [full-owner-keeps-surplus](full-owner-keeps-surplus.md) | With small notaries, a reboot's surplus was never shed |
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
@@ -195,9 +209,12 @@ A limit was also often written into the documents where a few lines would have m
 | [import-of-long-records-memory](import-of-long-records-memory.md) | One import task took 1.1 GB in plain use, and 3 GB on request |
 | [import-records-escape-quota](import-records-escape-quota.md) | Import records filled the notaries' disks, past any quota |
 | [import-resumed-after-growth](import-resumed-after-growth.md) | After a notary was added, the same import gave other parts |
+| [import-waits-for-dead-server](import-waits-for-dead-server.md) | An import waited for ever for a server that stayed down |
 | [incoming-on-another-disk](incoming-on-another-disk.md) | A notary exited at each start if `incoming` was another disk |
 | [inflated-size-returns](inflated-size-returns.md) | A liar's size came back with each inventory |
+| [interrupted-restore-bars-notary](interrupted-restore-bars-notary.md) | An interrupted restore kept a notary from starting |
 | [interrupted-restore-stalls-job](interrupted-restore-stalls-job.md) | An interrupted restore's draft is granted to jobs |
+| [inventory-misses-deadline-on-slow-line](inventory-misses-deadline-on-slow-line.md) | A long inventory could never arrive on the slowest line |
 | [j2-lost-piece-tables](j2-lost-piece-tables.md) | After its piece tables were lost, a job made every mapper five times over |
 | [jobs-collide-on-disks](jobs-collide-on-disks.md) | Jobs that did not fit on the volunteers' disks together redid their work, and disk was set aside too sparingly |
 | [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
@@ -211,7 +228,9 @@ A limit was also often written into the documents where a few lines would have m
 | [killed-samtools-passes-for-whole](killed-samtools-passes-for-whole.md) | Bgzip FASTQ that a killed `samtools` had left could pass for whole |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
+| [large-dataset-refused-in-outage](large-dataset-refused-in-outage.md) | A job on a large dataset was refused while one notary of three was down |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
+| [large-output-grants-too-much](large-output-grants-too-much.md) | On five notaries, one large result file made the ledger grant too much |
 | [large-output-never-fails](large-output-never-fails.md) | A job whose output no notary could hold waited, if the store was full too |
 | [large-task-tours-the-fleet](large-task-tours-the-fleet.md) | A task that fits no worker's disk visits them all |
 | [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
@@ -227,6 +246,8 @@ A limit was also often written into the documents where a few lines would have m
 | [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
 | [late-write-never-freed](late-write-never-freed.md) | A copy that landed after its sender had given up was never freed |
+| [later-file-undoes-restore](later-file-undoes-restore.md) | One host's file of a later day undid a whole restore |
+| [later-jobs-starve-one-that-fits-no-worker](later-jobs-starve-one-that-fits-no-worker.md) | Later jobs starved one whose mappers fitted on no worker |
 | [later-parent-unknown-in-receipt](later-parent-unknown-in-receipt.md) | A receipt lost a parent that ran during its child's upload |
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
@@ -260,25 +281,31 @@ A limit was also often written into the documents where a few lines would have m
 | [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
 | [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
+| [mapper-foresees-spot-check](mapper-foresees-spot-check.md) | A mapper in passes knew where its spot check would not look |
 | [mappers-one-at-a-time](mappers-one-at-a-time.md) | In a large fleet, mappers ran one at a time |
 | [mean-abundance-differs-from-bcalm](mean-abundance-differs-from-bcalm.md) | Some mean abundances differed from BCALM's in the last digit |
 | [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
 | [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
 | [merge-counts-shared-file-twice](merge-counts-shared-file-twice.md) | `result merge` counted a file twice that two results had read |
 | [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
+| [merge-misses-shared-file](merge-misses-shared-file.md) | A sum counted a shared file twice, if one copy was compressed or 0.5.0 had recorded none |
 | [merge-of-references-counts-twice](merge-of-references-counts-twice.md) | A sum of local results counted a shared file twice |
 | [metrics-need-no-token](metrics-need-no-token.md) | Strangers could read the metrics |
 | [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
 | [missing-file-waits-for-ever](missing-file-waits-for-ever.md) | A 404 with `Retry-After` was waited out for ever, and so was a busy archive |
+| [mistyped-url-shows-password](mistyped-url-shows-password.md) | A message showed the password of a mistyped URL |
 | [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
 | [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
+| [moved-folder-unpauses-worker](moved-folder-unpauses-worker.md) | Moving a running worker's folder ended its pause |
 | [moved-host-freezes-trust](moved-host-freezes-trust.md) | A worker's list of trusted coordinators could stop following the grid |
 | [moved-store-unreadable](moved-store-unreadable.md) | `reconfigure` offered to move the store to a bucket, where it could not be read |
 | [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
 | [needless-copies](needless-copies.md) | Near a large job's end, thousands of outputs were made again without need |
+| [nested-passes-multiply](nested-passes-multiply.md) | The passes of successive shuffles multiplied |
 | [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
 | [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
+| [new-gateway-throttles-busy-worker](new-gateway-throttles-busy-worker.md) | A new gateway read a busy worker's answers too slowly |
 | [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
 | [newcomers-trial](newcomers-trial.md) | Small surprises from a newcomer's trial |
@@ -295,12 +322,16 @@ A limit was also often written into the documents where a few lines would have m
 | [offset-advice-doubles-sheet](offset-advice-doubles-sheet.md) | Giving `--quality-offset`, as advised, counted a sheet's earlier samples again |
 | [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |
 | [old-backup-replaces-majority](old-backup-replaces-majority.md) | A disk that 0.3.0 had written could still replace the majority's ledger |
+| [old-dataset-gives-old-wrong-root](old-dataset-gives-old-wrong-root.md) | A dataset that 0.5.0 kept still has the comments of its FASTA as bases |
 | [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
 | [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
+| [old-key-finds-misread-job](old-key-finds-misread-job.md) | A key of 0.5.0 found a job that had read its files otherwise |
+| [old-key-finds-wrong-import](old-key-finds-wrong-import.md) | A key of 0.5.0 still finds its miscounted import |
 | [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
 | [old-notary-fills-old-bucket](old-notary-fills-old-bucket.md) | A notary that missed a move of the store called every new result lost |
 | [old-receipt-published](old-receipt-published.md) | Publishing a job of 0.3.0 gave away the secret in its URL |
 | [old-release-ignores-quality-offset](old-release-ignores-quality-offset.md) | 0.5.0 ignored a stated encoding |
+| [old-release-masks-all-of-bam](old-release-masks-all-of-bam.md) | 0.5.0 masked a whole BAM file in a job with `--quality-offset 64` |
 | [old-release-unchecked](old-release-unchecked.md) | Folders of 0.3.0 passed every check |
 | [old-root-token-alone](old-root-token-alone.md) | With no majority, a coordinator that had missed a rotation took the old root token |
 | [old-root-token-host](old-root-token-host.md) | A host that missed a new root token locked every client out, and still accepted the old one |
@@ -327,6 +358,7 @@ A limit was also often written into the documents where a few lines would have m
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
+| [packed-surplus-is-never-shed](packed-surplus-is-never-shed.md) | Surplus copies in a pack were never shed from a well-filled disk |
 | [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
 | [pages-lesser-faults](pages-lesser-faults.md) | Six lesser faults of the web pages |
@@ -346,8 +378,10 @@ A limit was also often written into the documents where a few lines would have m
 | [plain-archive-skips-proxy](plain-archive-skips-proxy.md) | An `http://` archive was never reached through the proxy |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
 | [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
+| [ported-mmap-has-no-zero-tail](ported-mmap-has-no-zero-tail.md) | A ported program saw old heap bytes after a mapped file's end |
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [ported-programs-draw-and-sort-otherwise](ported-programs-draw-and-sort-otherwise.md) | A ported program had other random numbers, and another order of ties |
+| [ported-random-after-initstate](ported-random-after-initstate.md) | A port that called `initstate` drew other numbers than with glibc |
 | [power-cut-empties-settings](power-cut-empties-settings.md) | A power cut after `install.sh` left a host with empty settings |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
@@ -358,20 +392,26 @@ A limit was also often written into the documents where a few lines would have m
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
+| [python-export-overwrites-result](python-export-overwrites-result.md) | Python's export could overwrite a file of its own result |
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
+| [python-keeps-deleted-dataset](python-keeps-deleted-dataset.md) | Python's `Job.dataset` gave a dataset that was deleted |
 | [python-many-files](python-many-files.md) | Python's `submit` raised `OSError` for a long list of files |
+| [python-path-read-as-list](python-path-read-as-list.md) | Python read the file `Path("./@x.fq")` as a list |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [python-refuses-wide-spaces](python-refuses-wide-spaces.md) | Python refused many files whose names have a wide space |
 | [python-submit-samples-crashes](python-submit-samples-crashes.md) | Python's `submit(samples=...)` made its jobs, and then raised `TypeError` |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [query-drops-input-warnings](query-drops-input-warnings.md) | `query --fasta` called a gene absent if its lines had spaces |
 | [query-fails-on-full-store](query-fails-on-full-store.md) | On a full store, a result could not be queried |
+| [query-waits-on-hung-index](query-waits-on-hung-index.md) | A query waited for ever on a notary whose reads hung |
 | [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
 | [quoted-out-refused](quoted-out-refused.md) | A command that named `/out/` inside a script was refused |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [read-error-in-move-called-loss](read-error-in-move-called-loss.md) | A read error during a store's move passed for a loss |
 | [read-only-incoming](read-only-incoming.md) | A notary did not start if a store in `incoming` was on a disk that it could not write to |
+| [reader-voids-a-pass](reader-voids-a-pass.md) | Any reducer could make a holder discard its output |
 | [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
@@ -381,6 +421,7 @@ A limit was also often written into the documents where a few lines would have m
 | [relay-only-forgotten](relay-only-forgotten.md) | `--relay-only` was dropped when the worker started at login |
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
+| [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
 | [repeats-unseen-without-checksums](repeats-unseen-without-checksums.md) | One file counted twice, as a pipe without checksums, or under two URLs |
@@ -390,10 +431,14 @@ A limit was also often written into the documents where a few lines would have m
 | [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
+| [replacement-stops-restore](replacement-stops-restore.md) | After one host was replaced, a whole restore did not start |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
+| [request-hangs-on-live-notary](request-hangs-on-live-notary.md) | A request could wait for ever on a notary that answered its probes |
 | [resorted-sheet-counts-again](resorted-sheet-counts-again.md) | Sorting a sheet counted a sample again |
 | [restart-bars-honest-pcs](restart-bars-honest-pcs.md) | After a restart, notaries barred honest PCs as over their cap |
 | [restart-confirms-thief](restart-confirms-thief.md) | A worker that a thief misled just before a restart, or while the other coordinators were silent, stayed with the thief |
+| [restart-in-backup-splits-ledger](restart-in-backup-splits-ledger.md) | A restart during a backup made the replicas differ |
+| [restarting-client-keeps-claim](restarting-client-keeps-claim.md) | A client that restarted every minute kept all others out |
 | [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
 | [restore-after-shrinking](restore-after-shrinking.md) | A backup from before notaries were retired lacked results when it was restored |
@@ -403,7 +448,10 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
 | [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
+| [restore-publishes-again](restore-publishes-again.md) | A whole restore makes an unpublished result public again |
 | [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md) | A restore let revoked tokens work again |
+| [restore-takes-damaged-ledger](restore-takes-damaged-ledger.md) | `restore` put a damaged ledger in the place of a sound one |
+| [restore-takes-other-files](restore-takes-other-files.md) | A restore took back other people's files on a store's disk |
 | [restored-beside-a-silent-notary](restored-beside-a-silent-notary.md) | A restored notary was saved without its share while another was down |
 | [restored-host-never-catches-up](restored-host-never-catches-up.md) | `restore --this-host` relabelled an abandoned history |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
@@ -421,6 +469,7 @@ A limit was also often written into the documents where a few lines would have m
 | [risk-underflows-to-none](risk-underflows-to-none.md) | A tiny risk was stated as none |
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
 | [rolling-restarts-end-import](rolling-restarts-end-import.md) | Rolling restarts ended an import, though most notaries were always up |
+| [room-kept-twice](room-kept-twice.md) | The room followed the last notary's settings, and grew when a job ended |
 | [rotation-finished-beside-old-certificates](rotation-finished-beside-old-certificates.md) | After `replace-authority`, hosts that were not yet installed passed for hosts that were down |
 | [rotation-finished-too-soon](rotation-finished-too-soon.md) | `finish-rotation` took a coordinator that was up, but not ready, for one that was down |
 | [runbook-copies-overwrite-packs](runbook-copies-overwrite-packs.md) | The runbook's steps for lost data and for a retired host did not fit every backup |
@@ -441,9 +490,12 @@ A limit was also often written into the documents where a few lines would have m
 | [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revives a revoked token |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
+| [set-aside-stream-takes-granted-room](set-aside-stream-takes-granted-room.md) | A download that an import set aside took room that was granted to others |
+| [shared-folder-sheds-only-copy](shared-folder-sheds-only-copy.md) | Notaries whose stores were one folder deleted all input |
 | [sheet-doubled-during-upgrade](sheet-doubled-during-upgrade.md) | A repeated sheet made second jobs while one coordinator was not yet upgraded |
 | [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
 | [sheet-drops-stated-offset](sheet-drops-stated-offset.md) | A sheet's stated encoding is dropped, and then asked for |
+| [sheet-fits-other-contents](sheet-fits-other-contents.md) | A dataset was read with another study's sheet |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
 | [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
@@ -459,6 +511,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [signed-url-of-damaged-object-hangs](signed-url-of-damaged-object-hangs.md) | A presigned URL of a damaged object kept its import waiting for ever |
 | [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
+| [silent-workers-on-small-disks](silent-workers-on-small-disks.md) | Two silent workers made a job of seconds take minutes on small disks |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [sleeping-pc-crashes-leader](sleeping-pc-crashes-leader.md) | One PC slept, another hung up, and the leader exited |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
@@ -473,6 +526,7 @@ A limit was also often written into the documents where a few lines would have m
 | [slow-seals-restarted](slow-seals-restarted.md) | Seven tokens together can keep restarting another's slow seal |
 | [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
+| [small-jobs-starve-large-one](small-jobs-starve-large-one.md) | Small jobs could keep a large one at the door for ever |
 | [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | Pipelines that each stored a small file first waited for each other's room for good |
 | [small-outputs-fill-notary](small-outputs-fill-notary.md) | A notary's own small outputs kept a job that fitted from ending |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
@@ -495,6 +549,8 @@ A limit was also often written into the documents where a few lines would have m
 | [stand-in-copies-deadlock-job](stand-in-copies-deadlock-job.md) | A notary's reboot deadlocks a job that is within its claim |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |
 | [stand-in-for-full-notary](stand-in-for-full-notary.md) | Replacing disks in turn beside a full notary lost an input or a result |
+| [standstill-evicts-honest-sender](standstill-evicts-honest-sender.md) | The rule of progress took an honest sender for a withholder |
+| [start-hides-linked-shelf](start-hides-linked-shelf.md) | `worker start` said that a worker ran, though its `shelf` was a link |
 | [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
 | [status-from-stale-coordinator](status-from-stale-coordinator.md) | `cluster status` gave a stale coordinator's figures as the grid's |
 | [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
@@ -524,13 +580,16 @@ A limit was also often written into the documents where a few lines would have m
 | [template-misreads-barcodes](template-misreads-barcodes.md) | The template of `pipeline new` misread its list of barcodes |
 | [thief-hides-moved-host](thief-hides-moved-host.md) | A thief kept a worker by hiding another host's new address |
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
+| [this-host-restore-while-growing](this-host-restore-while-growing.md) | `restore --this-host` took back a grid of one that was growing |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [three-tokens](three-tokens.md) | Three tokens stopped every other sealed pipeline |
 | [tokens-keep-others-out](tokens-keep-others-out.md) | A few tokens together kept others from importing, downloading or submitting |
 | [tokens-under-the-public-name](tokens-under-the-public-name.md) | Whoever took over the public page's domain got users' tokens |
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
+| [too-many-threads-abort](too-many-threads-abort.md) | `--threads 65535` used up a machine's threads, and aborted |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
 | [twenty-addresses-delay-clients](twenty-addresses-delay-clients.md) | Twenty addresses could delay every client's new connections |
+| [twenty-terabytes-stall](twenty-terabytes-stall.md) | 20 TB stalled with a hundredth of its mappers left |
 | [twice-cut-reply-passes](twice-cut-reply-passes.md) | A reply that was cut twice at one place passed as whole |
 | [twins-wait-for-deleted-input](twins-wait-for-deleted-input.md) | Second runs of mappers wait for deleted input |
 | [two-dead-hosts-one-at-a-time](two-dead-hosts-one-at-a-time.md) | The runbook's "one host at a time" stopped a grid of five with two dead hosts |
@@ -540,6 +599,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
+| [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
@@ -548,11 +608,13 @@ A limit was also often written into the documents where a few lines would have m
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |
 | [unitigs-need-far-more-scratch](unitigs-need-far-more-scratch.md) | At a small k, unitigs needed many times the stated scratch room |
 | [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
+| [unmeasured-disk-seems-endless](unmeasured-disk-seems-endless.md) | A notary's disk seemed endless if it could not be measured at the start |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [unread-lists-exhaust-memory](unread-lists-exhaust-memory.md) | Lists that were never read could fill a coordinator's memory |
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
+| [unreadable-folder-keeps-peer-unready](unreadable-folder-keeps-peer-unready.md) | One notary's unreadable folder kept another unready |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
 | [unversioned-sheet-cannot-go-on](unversioned-sheet-cannot-go-on.md) | A sheet of URLs with no version could be neither resumed nor extended |
@@ -562,6 +624,7 @@ A limit was also often written into the documents where a few lines would have m
 | [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |
 | [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
 | [upgraded-job-fails-for-filled-disk](upgraded-job-fails-for-filled-disk.md) | A job from 0.4.0 fails when other files fill the disk |
+| [upgraded-job-shuts-the-door](upgraded-job-shuts-the-door.md) | A job from 0.4.0 that could never fit kept everybody out |
 | [upgraded-upload-deadlocks-job](upgraded-upload-deadlocks-job.md) | An upload from 0.4.0 counts as empty |
 | [upload-across-program-versions](upload-across-program-versions.md) | An upload could not be resumed by its key once its program had a new version |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
@@ -573,12 +636,14 @@ A limit was also often written into the documents where a few lines would have m
 | [url-secret](url-secret.md) | The secret in an imported URL was signed into the receipt, and shown to strangers |
 | [urls-differ-in-query](urls-differ-in-query.md) | Two files whose URLs differed only in their queries were refused as one |
 | [v1-bucket-stops-notaries](v1-bucket-stops-notaries.md) | No notary started on a large store whose server has only the first ListObjects |
+| [voided-token-keeps-access](voided-token-keeps-access.md) | A token that a new root token had voided still reached the notaries |
 | [wait-denies-finalized](wait-denies-finalized.md) | A short `job wait --timeout` said that a finalized job had not ended |
 | [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
 | [whole-compressed-files-refused](whole-compressed-files-refused.md) | Whole compressed files were called corrupt or cut short |
 | [whole-output-called-damaged](whole-output-called-damaged.md) | A notary logged damage to its disk when a table was sealed again |
 | [wide-draft-takes-room](wide-draft-takes-room.md) | An upload from sources was refused for tables that it would never have |
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
+| [wide-mapper-hashers-escape-budget](wide-mapper-hashers-escape-budget.md) | A wide mapper's hashers were under no budget |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |
 | [withdrawn-side-rejoins-at-failover](withdrawn-side-rejoins-at-failover.md) | In a split, a change of leader brought the withdrawn side back for a moment |

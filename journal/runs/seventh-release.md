@@ -1,0 +1,60 @@
+# Mending the stalls and the false grants
+
+- **Question.** [0.6.0](sixth-release.md) could stand still with nobody hostile, and grant room that was not there. What is mended, what did the mending break, and what does it cost?
+- **Answer.** Those bugs' scripts hold, but for two that needed a changed copy. The fixes cost no time that we could measure. They brought new losses, which independent checks found before they were released. [Some bugs are open](../../tests/known-bugs/README.md#open-bugs).
+
+## The independent checks
+
+| Part | Code | Finds | Left open |
+|---|---|---|---|
+| The core, with a record of 2,647 jobs under 550 faults and procedures, and 12,900 jobs watched for leaks | 0.6.0 | 3 | |
+| Clients and connectors | 0.6.0 | 6 | |
+| The operator's tools | 0.6.0 | 7, and one of the first row's | |
+| The grants, the queue and format 6 | 20340350 | 6 | 1, until activation |
+| The scheduler and the rule of progress | Up to 95831f87 | 2 | |
+| The shedding of copies | 95831f87 | 3 | |
+| Restores, clients, and the agreement of the ledgers | 02f09f13 | 5 | 4 |
+| Packs that are compacted in place, and stand-ins as witnesses | f6d11be1 | A5 | |
+
+Three of our fixes lost data: [the ledgers diverged](../bugs/restart-in-backup-splits-ledger.md), [a copy was its own witness](../bugs/shared-folder-sheds-only-copy.md), and [a published result expired](../bugs/restore-publishes-again.md). We undid the last of those fixes.
+The mends for the finds of the last five rows have had no attack, except as the last two rows say.
+
+A ninth check read every change to a test. Four older fault tests had been changed to fit the new rules, and got their old cases back.
+
+## What it costs
+
+Commits 58675f77 and 5fab6e18, in turn on a quiet machine of 32 cores: `assay lab bench homes --legs hostile --t 110 --seed 7101`. The second has the rule of progress, the shedding and the overflow checks, but not the later mends. Every root was right.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| Seconds, with liars and churn | 107, 114, 111 | 111, 111, 112 |
+| Over the roofline | 1.32, 1.41, 1.38 | 1.37, 1.37, 1.38 |
+| Share of the work that was made again | 5.0 to 5.3% | 5.5 to 5.6% |
+| The whole machine's CPU, s | 1,966 (with making the reads), 1,771, 1,750 | 1,844, 1,864, 1,852 |
+
+So it takes about 5% more CPU. We did not find out which fix that is.
+
+## Our own runs
+
+Most ran side by side on 32 cores, at a load of 50 to 160.
+
+| Run | Result |
+|---|---|
+OPEN
+TORTURE
+| [A small twin of the 20 TB job](../../tests/known-bugs/small-twin-of-20-tb), with three seeds on c682ce76 | It stood still for the 90 s that it allows in each, with 9 to 13 of 312 mappers left. |
+| libFuzzer, and extreme numbers in requests | [One bug](../overflow-checks.md#what-we-looked-at). Both ran before format 6 had its rules. |
+
+The twin's first form never stalled, even on that commit. It took an input that is larger than declared, and 24 workers: with 8 or 16, the pauses ended by themselves after 30 to 90 s.
+
+**Not done:** the planted bugs, which the rule of progress may now hide from their tests; five runs of each mended script of the grants, which got one to three; the searches for stalls on the very last scheduler. Many new tests were never seen to fail without their fix.
+
+## Leads
+
+[The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](sixth-release.md#leads) stand too.
+
+- **Room.** A reopened upload that is closed with other reads shares one grant between two results. A job that waits at the door does not renew its dataset. Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open.
+- **Stalls.** Passing through a notary once stopped near 110 MB for honest pieces of 120 to 200 MB. An attempt that a new leader adopts from an earlier pass may be believed to hold the present one's pieces. The workers' restarts at 20 TB are still unexplained: their hashers took only 15 MB.
+- **Restores.** A stale list of revocations may undo a pardon. A grid that last ran 0.5.0 has no such list.
+- **Input.** `a.fa` and `a.fa.gz` in one command are both counted. `job add` of another file to a finished source says "saved" if neither has a k-mer.
+- **Workers.** PCs with copies of one folder take each other's session, and nothing says why. A ported program's `mmap` is not aligned to a page.
