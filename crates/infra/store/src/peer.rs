@@ -214,7 +214,7 @@ impl PeerStore {
     }
 
     /// Like [`confirm`](Self::confirm), for a copy that it is not about to give up. Releases before 0.7.0 cannot say that, and refuse.
-    pub async fn witness(&self, question: WitnessQuery) -> Result<u64, Error> {
+    pub async fn witness(&self, question: WitnessQuery) -> Result<Option<u64>, Error> {
         Ok(self
             .wait(self.client().call(&self.peer, WITNESS, &question, PONG_BYTES_MAX), &Notify::new())
             .await?)

@@ -175,7 +175,7 @@ async fn finalized(
 async fn witness(
     State(store): State<Arc<Store>>,
     Postcard(query): Postcard<WitnessQuery>,
-) -> Result<Postcard<u64>, Error> {
+) -> Result<Postcard<Option<u64>>, Error> {
     store.witness(query).await.map(Postcard)
 }
 

@@ -14,7 +14,11 @@ use std::{
 
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
-use futures::{FutureExt, StreamExt, future::try_join_all, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     fs,
@@ -146,11 +150,14 @@ impl Store {
         };
         let confirmed: Vec<_> =
             stream::iter(departing).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).collect().await;
+        let any_copy = WitnessQuery { key: kind.key(job, Hash([0; 32])), revision, token };
+        let is_shared = confirmed.iter().any(Option::is_some) && self.is_folder_shared(any_copy).await;
         // It fails if the file has not been there throughout.
         fs::remove_file(token_file).await?;
         let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
         // In this order: a backup that begins later saves the witnesses' copies.
         if moved.is_empty()
+            || is_shared
             || self.has_old_settings().await?
             || round.ledger.is_backing_up().await?
             || (round.placement, peers) != (self.placement_digest(), self.peers_now())
@@ -169,6 +176,12 @@ impl Store {
             self.volume.repair_trigger.report();
         }
         deleted.map_err(io::Error::other)?.map(|()| objects)
+    }
+
+    /// Whether any other notary has this folder too, be it a witness or not. It would vouch for our copy without knowing of our mark.
+    async fn is_folder_shared(&self, query: WitnessQuery) -> bool {
+        let answering = self.peers.iter().filter(|peer| !peer.is_silent());
+        join_all(answering.map(|peer| peer.witness(query))).await.contains(&Ok(None))
     }
 
     /// This changes when a notary falls silent or restarts. Either may mean that it has lost the copies that it was a witness for.
@@ -196,7 +209,7 @@ impl Store {
         while sites.len() + unasked.len() >= copies
             && let Some(peer) = unasked.pop()
         {
-            if peer.is_silent() || peer.witness(query).await != Ok(bytes) {
+            if peer.is_silent() || peer.witness(query).await != Ok(Some(bytes)) {
                 round.lacking.lock().unwrap().insert(peer.id());
                 continue;
             }
@@ -208,25 +221,25 @@ impl Store {
         false
     }
 
-    /// The size of our copy, for a notary that will delete its own on the strength of it.
+    /// The size of our copy, for a notary that will delete its own on the strength of it. `None` if the two share a folder.
     pub(crate) async fn witness(
         &self,
         WitnessQuery { key, revision, token }: WitnessQuery,
-    ) -> Result<u64, Error> {
+    ) -> Result<Option<u64>, Error> {
+        if fs::try_exists(self.token_file(key, token)).await? {
+            tracing::error!(
+                "two notaries keep their stores in one folder, so their copies are one: give each its own"
+            );
+            return Ok(None);
+        }
         if revision < self.revision || self.draining.contains(&self.me) {
             return Err(Error::Unavailable(OLD_SETTINGS.into()));
-        }
-        if fs::try_exists(self.token_file(key, token)).await? {
-            let why =
-                "two notaries keep their stores in one folder, so their copies are one: give each its own";
-            tracing::error!(why);
-            return Err(Error::Unavailable(why.into()));
         }
         // Before the read: a departure that is not marked now has either ended, or will begin after the asker's.
         if self.volume.departures.has(key) {
             return Err(Error::Unavailable(format!("{key} is being given up here too")));
         }
-        self.volume.confirm(key).await
+        self.volume.confirm(key).await.map(Some)
     }
 
     /// A witness that sees the asker's file would read the very copy that is to be deleted. It is named like an unfinished write,

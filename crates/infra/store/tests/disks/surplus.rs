@@ -257,3 +257,19 @@ async fn of_two_stand_ins_for_an_owner_that_never_gets_its_copy_one_stays_unless
         assert_eq!(cluster.holders(Kind::Input.key(JOB, part.name().hash)), left);
     }
 }
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_notary_sheds_nothing_from_a_folder_that_it_shares_with_one_that_is_no_witness() {
+    let mut cluster = Cluster::of(4);
+    cluster.stop(1);
+    let key = cluster.save_fully(Kind::Input, &ranked_in_order(&cluster, 20_000)).await;
+    cluster.start(1);
+    cluster.node(1).repair(&*cluster.world).await.unwrap();
+    cluster.destroy(3);
+    std::os::unix::fs::symlink(cluster.dir(2), cluster.dir(3)).unwrap();
+    cluster.start(3);
+    until(|| cluster.path(2, key).exists()).await;
+    assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(false));
+    assert!(cluster.path(2, key).exists());
+}
