@@ -1,7 +1,7 @@
 # Mending the stalls and the false grants
 
 - **Question.** [0.6.0](sixth-release.md) could stand still with nobody hostile, and grant room that was not there. What is mended, what did the mending break, and what does it cost?
-- **Answer.** Those bugs' scripts hold, but for two that needed a changed copy. The fixes cost no time that we could measure. They brought new losses, which independent checks found before they were released. [Some bugs are open](../../tests/known-bugs/README.md#open-bugs).
+- **Answer.** Those bugs' scripts hold, but for three of the grants'. The fixes cost no time that we could measure. They brought new losses, which independent checks found before they were released. [Some bugs are open](../../tests/known-bugs/README.md#open-bugs).
 
 ## The independent checks
 
@@ -40,7 +40,8 @@ Most ran side by side on 32 cores, at a load of 50 to 160.
 
 | Run | Result |
 |---|---|
-OPEN
+| The 75 scripts of the bugs of 0.5.0, once, on f6d11be1 | 71 held. [One still hangs at times](../bugs/upgraded-upload-deadlocks-job.md), and [one holds only after activation](../bugs/upgraded-job-fails-for-filled-disk.md). Two give no verdict, and hold with [more cores](../bugs/sleeping-pc-crashes-leader.md) or [fewer reads](../bugs/stand-in-copies-deadlock-job.md). |
+MENDED
 TORTURE
 | [A small twin of the 20 TB job](../../tests/known-bugs/small-twin-of-20-tb), with three seeds on c682ce76 | It stood still for the 90 s that it allows in each, with 9 to 13 of 312 mappers left. |
 | libFuzzer, and extreme numbers in requests | [One bug](../overflow-checks.md#what-we-looked-at). Both ran before format 6 had its rules. |
@@ -53,7 +54,7 @@ The twin's first form never stalled, even on that commit. It took an input that 
 
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](sixth-release.md#leads) stand too.
 
-- **Room.** A reopened upload that is closed with other reads shares one grant between two results. A job that waits at the door does not renew its dataset. Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open.
+- **Room.** A reopened upload that is closed with other reads shares one grant between two results. A job that waits at the door does not renew its dataset. Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open. An interrupted restore's draft that root owns takes room until it is deleted by hand.
 - **Stalls.** Passing through a notary once stopped near 110 MB for honest pieces of 120 to 200 MB. An attempt that a new leader adopts from an earlier pass may be believed to hold the present one's pieces. The workers' restarts at 20 TB are still unexplained: their hashers took only 15 MB.
 - **Restores.** A stale list of revocations may undo a pardon. A grid that last ran 0.5.0 has no such list.
 - **Input.** `a.fa` and `a.fa.gz` in one command are both counted. `job add` of another file to a finished source says "saved" if neither has a k-mer.

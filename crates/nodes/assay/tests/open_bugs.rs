@@ -42,6 +42,17 @@ fn expect_failure(name: &str, symptom: &str) {
     say(&format!("{outcome} {name}: {verdict}"));
 }
 
+/// For a script that upgrades a grid of this release.
+fn expect_failure_after(release: &str, name: &str, symptom: &str) {
+    let version = |old| std::process::Command::new(old).arg("--version").output().unwrap().stdout;
+    match std::env::var_os("ASSAY_OLD").map(version) {
+        Some(said) if said.starts_with(format!("assay {release}").as_bytes()) => {
+            expect_failure(name, symptom)
+        }
+        _ => say(&format!("NOT RUN {name}: set ASSAY_OLD to the program of {release}")),
+    }
+}
+
 /// Not `eprintln!`, whose output the test harness hides when a test passes.
 fn say(line: &str) {
     io::stderr().write_all(format!("{line}\n").as_bytes()).unwrap();
@@ -69,8 +80,15 @@ fn comments_make_second_job() {
 
 #[test]
 fn old_key_finds_wrong_import() {
-    match std::env::var_os("ASSAY_OLD") {
-        Some(_) => expect_failure("old-key-finds-wrong-import", "the old job"),
-        None => say("NOT RUN old-key-finds-wrong-import: set ASSAY_OLD to the program of 0.5.0"),
-    }
+    expect_failure_after("0.5.0", "old-key-finds-wrong-import", "the old job");
+}
+
+#[test]
+fn upgraded_upload_deadlocks_job() {
+    expect_failure_after("0.4.0", "upgraded-upload-deadlocks-job", "waits for a disk");
+}
+
+#[test]
+fn upgraded_job_fails_for_filled_disk() {
+    expect_failure_after("0.4.0", "upgraded-job-fails-for-filled-disk", "filled the disk");
 }
