@@ -150,6 +150,7 @@ A limit was also often written into the documents where a few lines would have m
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
 | [expired-upload-erases-dataset](expired-upload-erases-dataset.md) | A reopened upload that expired erased a failed job's dataset |
 | [failed-backup-restores-as-whole](failed-backup-restores-as-whole.md) | The output of a `backup-host -` that had failed was a well-formed backup |
+| [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
 | [failed-statfs-invents-room](failed-statfs-invents-room.md) | A failed `statfs` gave the store 9 EB of room |
 | [false-table-blocks-its-own-seal](false-table-blocks-its-own-seal.md) | Nothing checked a table whose graph task could not finish |
@@ -303,6 +304,7 @@ A limit was also often written into the documents where a few lines would have m
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
 | [needless-copies](needless-copies.md) | Near a large job's end, thousands of outputs were made again without need |
 | [nested-passes-multiply](nested-passes-multiply.md) | The passes of successive shuffles multiplied |
+| [nested-passes-on-small-notaries](nested-passes-on-small-notaries.md) | Passes still multiply where the notaries have no room either |
 | [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
 | [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
 | [new-gateway-throttles-busy-worker](new-gateway-throttles-busy-worker.md) | A new gateway read a busy worker's answers too slowly |

@@ -15,11 +15,12 @@
 | The shedding of copies | 95831f87 | 3 | |
 | Restores, clients, and the agreement of the ledgers | 02f09f13 | 5 | 4 |
 | Packs that are compacted in place, and stand-ins as witnesses | f6d11be1 | 1 | |
+| The last mends to the store, the grants and the scheduler | 22c871d4 | 2 | 2 |
 
 Three of our fixes lost data: [the ledgers diverged](../bugs/restart-in-backup-splits-ledger.md), [a copy was its own witness](../bugs/shared-folder-sheds-only-copy.md), and [a published result expired](../bugs/restore-publishes-again.md). We undid the last of those fixes.
-The last check found that our mend of the second still lost parts, where several folders were shared. We mended that again. Neither that mend nor those for the grants' and the scheduler's finds have had an attack of their own.
+A later check found that our mend of the second still lost parts, where several folders were shared. We mended that again, and the last check found no loss.
 
-A ninth check read every change to a test. Four older fault tests had been changed to fit the new rules. Three got their old cases back, and the fourth other assertions, which it accepted.
+A tenth check read every change to a test. Four older fault tests had been changed to fit the new rules. Three got their old cases back, and the fourth other assertions, which it accepted.
 Two new tests of firewalled PCs had their limits raised.
 
 ## What it costs
@@ -42,8 +43,8 @@ Most ran side by side on 32 cores, at a load of 50 to 160.
 | Run | Result |
 |---|---|
 | The 75 scripts of the bugs of 0.5.0, once, on f6d11be1 | 71 held. [One still hangs at times](../bugs/upgraded-upload-deadlocks-job.md), and [one holds only after activation](../bugs/upgraded-job-fails-for-filled-disk.md). Two give no verdict, and hold with [more cores](../bugs/sleeping-pc-crashes-leader.md) or [fewer reads](../bugs/stand-in-copies-deadlock-job.md). |
-| The 135 scripts of earlier bugs, on f6d11be1 | 127 held. Seven need an adapted copy or another build, as before. One had not ended when this was written. |
-| `lab torture --seed 9601 --scenarios --seconds 1500`, on 0.6.0 with overflow checks | In its first 1,230 s of faults, the shared disks were filled six times, and no log has a panic or a coordinator that stopped. It had no verdict when this was written. |
+| The 135 scripts of earlier bugs, on f6d11be1 | 128 held. Seven need an adapted copy or another build, as before. |
+| `lab torture --seed 9601 --scenarios --seconds 1500`, on 0.6.0 with overflow checks | In its first 1,230 s of faults, the shared disks were filled six times, and no log has a panic or a coordinator that stopped. **It has no verdict:** after 1,440 s it gave up on a backup that took too long. It had three busy cores, and we did not trace the cause. |
 | [A small twin of the 20 TB job](../../tests/known-bugs/small-twin-of-20-tb), with three seeds on c682ce76 | It stood still for the 90 s that it allows in each, with 9 to 13 of 312 mappers left. |
 | libFuzzer, and extreme numbers in requests | [One bug](../overflow-checks.md#what-we-looked-at). Both ran before format 6 had its rules. |
 
@@ -56,7 +57,7 @@ The twin's first form never stalled, even on that commit. It took an input that 
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](sixth-release.md#leads) stand too.
 
 - **Room.** A reopened upload that is closed with other reads shares one grant between two results. A job that waits at the door does not renew its dataset. Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open. An interrupted restore's draft that root owns takes room until it is deleted by hand.
-- **The store.** A compaction that fails may not be tried again. In two runs on full disks a notary was found dead, and no log was kept.
+- **The store.** A notary does not start if a store in its `incoming` does not fit. A silent notary is taken not to share a folder, and two that share one count as two copies.
 - **Stalls.** Passing through a notary once stopped near 110 MB for honest pieces of 120 to 200 MB. An attempt that a new leader adopts from an earlier pass may be believed to hold the present one's pieces. The workers' restarts at 20 TB are still unexplained: their hashers took only 15 MB.
 - **Restores.** A stale list of revocations may undo a pardon. A grid that last ran 0.5.0 has no such list. A replaced root token that had issued no other keeps its passes for 15 minutes.
 - **Input.** `a.fa` and `a.fa.gz` in one command are both counted. `job add` of another file to a finished source says "saved" if neither has a k-mer.

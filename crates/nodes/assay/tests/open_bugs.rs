@@ -92,3 +92,13 @@ fn upgraded_upload_deadlocks_job() {
 fn upgraded_job_fails_for_filled_disk() {
     expect_failure_after("0.4.0", "upgraded-job-fails-for-filled-disk", "filled the disk");
 }
+
+#[test]
+fn failed_compaction_keeps_surplus() {
+    expect_failure("failed-compaction-keeps-surplus", "a job within its claim");
+}
+
+#[test]
+fn nested_passes_on_small_notaries() {
+    expect_failure("nested-passes-on-small-notaries", "has not ended");
+}
