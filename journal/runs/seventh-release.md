@@ -48,6 +48,9 @@ Most ran side by side on 32 cores, at a load of 50 to 160.
 | [A small twin of the 20 TB job](../../tests/known-bugs/small-twin-of-20-tb), with three seeds on c682ce76 | It stood still for the 90 s that it allows in each, with 9 to 13 of 312 mappers left. |
 | libFuzzer, and extreme numbers in requests | [One bug](../overflow-checks.md#what-we-looked-at). Both ran before format 6 had its rules. |
 
+That torture's unfinished record has 2,537 faults and 6,395 jobs, with nothing lost or wrong. But its checker flags more than the early end explains, and we traced none of it:
+three of seven deletions were not erased within 180 s of a notary's return, two refusals took 20 and 50 s, and one worker died of SIGHUP.
+
 The twin's first form never stalled, even on that commit. It took an input that is larger than declared, and 24 workers: with 8 or 16, the pauses ended by themselves after 30 to 90 s. The test has no churn.
 
 **Not done:** the planted bugs, which the rule of progress may now hide from their tests; five runs of each mended script of the grants, which got one to three; the searches for stalls on the very last scheduler. Many new tests were never seen to fail without their fix.
