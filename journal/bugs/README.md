@@ -227,6 +227,7 @@ A limit was also often written into the documents where a few lines would have m
 | [key-lost-in-upgrade](key-lost-in-upgrade.md) | After the client was upgraded, a pipeline's key did not find its job |
 | [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
 | [killed-samtools-passes-for-whole](killed-samtools-passes-for-whole.md) | Bgzip FASTQ that a killed `samtools` had left could pass for whole |
+| [killed-worker-counts-too-little](killed-worker-counts-too-little.md) | A worker that was killed three times counted 6% too little |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-dataset-refused-in-outage](large-dataset-refused-in-outage.md) | A job on a large dataset was refused while one notary of three was down |
@@ -311,6 +312,7 @@ A limit was also often written into the documents where a few lines would have m
 | [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
 | [newcomers-trial](newcomers-trial.md) | Small surprises from a newcomer's trial |
+| [no-liar-was-asked](no-liar-was-asked.md) | A test of hostile holders reached none of them |
 | [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
 | [no-udp-no-start](no-udp-no-start.md) | Under Wine, the Windows worker started only with --relay-only |
 | [no-way-back-with-a-bucket](no-way-back-with-a-bucket.md) | With a bucket, an upgrade that was given up could not be undone |

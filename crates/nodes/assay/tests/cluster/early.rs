@@ -222,8 +222,11 @@ fn a_source_is_mapped_although_the_coordinators_are_slow_to_hear_of_its_parts() 
 #[test]
 fn holders_that_withhold_corrupt_stall_or_slowly_send_parts_cost_only_time() {
     let cluster = cluster("--workers 16 --audit-rate 1 --liars withhold=1,corrupt=1,stall=1,slow=1");
-    let reads = Reads::new("24M", 2);
-    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 24 --reducers 2"));
+    // Whom a reader asks is left to chance, so one job may not reach any liar.
+    for seed in (2..8).take_while(|_| cluster.hostile_input_holders().is_empty()) {
+        let reads = Reads::new("24M", seed);
+        reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 24 --reducers 2"));
+    }
     let hostile = cluster.hostile_input_holders();
     println!("asked for a part: {hostile:?}");
     assert!(!hostile.is_empty(), "no liar was asked for a part, so nothing was tested");
