@@ -7,6 +7,8 @@ use std::{ffi::c_int, thread::available_parallelism, time::Duration};
 const RELEASE_EVERY: Duration = Duration::from_secs(15);
 /// From `malloc.h`.
 const M_ARENA_MAX: c_int = -8;
+/// The addresses that each arena but the first reserves.
+const ARENA_ADDRESS_BYTES: u64 = 64 << 20;
 
 #[expect(
     unsafe_code,
@@ -21,10 +23,11 @@ unsafe extern "C" {
 ///
 /// glibc would make eight for each core, and what is freed in one arena cannot be used by another. A notary's
 /// short-lived threads use all of them in turn, so its memory grew for thousands of jobs as each arena reached a new peak.
-/// Each arena also reserves 64 MiB of addresses, which count under `ulimit -v`.
-pub fn limit_arenas() {
-    let cores = available_parallelism().map_or(1, usize::from);
-    mallopt(M_ARENA_MAX, (cores / 2).max(2).try_into().unwrap_or(c_int::MAX));
+/// Under `ulimit -v` they may reserve a sixteenth of `address_limit`, however many cores there are.
+pub fn limit_arenas(address_limit: Option<u64>) {
+    let by_cores = (available_parallelism().map_or(1, usize::from) as u64 / 2).max(2);
+    let by_addresses = address_limit.map_or(u64::MAX, |bytes| 1 + bytes / 16 / ARENA_ADDRESS_BYTES);
+    mallopt(M_ARENA_MAX, by_cores.min(by_addresses).try_into().unwrap_or(c_int::MAX));
 }
 
 /// Gives back the free pages that lie between blocks in use. It blocks.

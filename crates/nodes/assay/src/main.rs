@@ -112,8 +112,8 @@ fn main() -> ExitCode {
     }
     logging::start(cli.log_format);
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if matches!(cli.command, Command::Notary(_)) || assay_sandbox::has_address_limit() {
-        assay_limits::heap::limit_arenas();
+    if matches!(cli.command, Command::Notary(_)) || assay_sandbox::address_limit().is_some() {
+        assay_limits::heap::limit_arenas(assay_sandbox::address_limit());
     }
     let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
     let long_lived =

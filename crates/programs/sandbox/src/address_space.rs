@@ -10,16 +10,16 @@ const SPARE_BYTES: u64 = 32 << 20;
 /// Neighbouring accesses within this distance share one check.
 const GUARD_BYTES: u64 = 64 << 10;
 
-/// Whether addresses that this process merely reserves count against a limit.
-pub fn has_address_limit() -> bool {
+/// How many bytes of addresses this process may have, those that it merely reserves included.
+pub fn address_limit() -> Option<u64> {
     #[cfg(unix)]
-    return rustix::process::getrlimit(rustix::process::Resource::As).current.is_some();
+    return rustix::process::getrlimit(rustix::process::Resource::As).current;
     #[cfg(not(unix))]
-    false
+    None
 }
 
 pub(crate) fn fit(config: &mut Config) {
-    if has_address_limit() {
+    if address_limit().is_some() {
         config
             .memory_reservation(0)
             .memory_reservation_for_growth(SPARE_BYTES)

@@ -50,7 +50,7 @@ pub mod storage;
 mod streams;
 mod wasi;
 
-pub use address_space::has_address_limit;
+pub use address_space::address_limit;
 pub use check::{SealFlaw, Share, StageReport, check};
 pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};

@@ -12,7 +12,8 @@ fn a_limit_on_addresses_changes_no_result() {
         assay().reads("20K", "genome", seed, &dir.path().join(format!("{seed}.fq"))).unwrap();
     }
     for job in ["--pipeline d/pipeline.toml", "--k 21"] {
-        let [free, limited] = ["unlimited", "2000000"].map(|kib| {
+        // Eight tasks at once reserve 800 MB. The last limit leaves no room beside them for an arena for every two of 32 cores.
+        let [free, limited, tight] = ["unlimited", "2000000", "1400000"].map(|kib| {
             let script = format!(
                 "rm -rf out; ulimit -v {kib}; exec \"$0\" reference --json --threads 8 --out out {job} *.fq"
             );
@@ -24,6 +25,6 @@ fn a_limit_on_addresses_changes_no_result() {
                 .unwrap();
             serde_json::from_str::<serde_json::Value>(&said).unwrap()["root"].as_str().unwrap().to_owned()
         });
-        assert_eq!(free, limited);
+        assert_eq!([&free, &free], [&limited, &tight]);
     }
 }
