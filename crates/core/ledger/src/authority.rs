@@ -38,6 +38,7 @@ impl Ledger {
             Action::Extend(extension) => owns_job(extension.upload),
             Action::Submit(submission) => owns_job(submission.job),
             Action::AnnounceSource { upload: id, .. }
+            | Action::NoteOlderReader(id)
             | Action::FinishSource { upload: id, .. }
             | Action::KeepUpload(id)
             | Action::Abandon(id)

@@ -207,6 +207,7 @@ impl Ledger {
         if self.format() < 5 || self.closed_input(id).is_none() {
             self.edits.taken_up.remove(&id);
         }
+        self.forget_reader(id);
         if !is_deleted {
             self.undeleted.insert(id);
         }

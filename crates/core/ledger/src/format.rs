@@ -80,6 +80,8 @@ pub(crate) struct AddedIn6 {
     /// The jobs with no result whose kept input has been deleted, for as long as their ids are remembered.
     pub deleted_inputs: OrdSet<JobId>,
     pub copied_inputs: CopiedInputs,
+    /// See [`Ledger::may_have_older_reader`].
+    pub older_readers: OrdSet<JobId>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
@@ -147,7 +149,7 @@ impl Ledger {
                 3 => self.migrate_to_3(),
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
-                6 => self.added.deleted_inputs = self.migrate_deleted_inputs(),
+                6 => self.migrate_to_6(),
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);
@@ -179,6 +181,11 @@ impl Ledger {
             self.datasets
                 .update(DatasetId::Input(job), |it| it.load = it.load.with(more, u64::saturating_add));
         }
+    }
+
+    fn migrate_to_6(&mut self) {
+        self.added.deleted_inputs = self.migrate_deleted_inputs();
+        self.added.older_readers = self.migrate_older_readers();
     }
 
     /// Works out all that earlier formats did not record of each dataset. A replica that has replayed a job's beginning, and one that

@@ -210,6 +210,7 @@ impl Ledger {
         self.edits.taken_up.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.note_parents(id);
+        self.inherit_older_reader(id);
         self.running.insert(id);
         changes.push(Change::Job(id));
         Ok(Outcome::Done)

@@ -24,6 +24,7 @@ impl Ledger {
                 .all(|&id| self.upload(id).is_some() || self.running.contains(&id))
         );
         assert!(self.added.found_outputs.keys().all(|&id| self.upload(id).is_some()));
+        assert!(self.added.older_readers.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.backup.is_some() || self.added.held.is_empty());
         assert!(
             self.added

@@ -172,6 +172,7 @@ impl Ledger {
             self.keep_only_id(job, true);
         }
         self.note_input_deleted(job);
+        self.forget_reader(job);
         if self.format() >= 5 && self.job(job).is_none() {
             self.edits.taken_up.remove(&job);
             self.forget_parents(job);

@@ -31,6 +31,7 @@ mod job;
 mod kept_input;
 mod load;
 mod members;
+mod older_readers;
 mod open_upload;
 mod order;
 mod publication;

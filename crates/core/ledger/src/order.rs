@@ -106,6 +106,8 @@ pub enum Action {
     DeleteDataset(DatasetName),
     /// Notes the kept inputs that an upload has copies of, so that they do not expire before its job has ended.
     NoteCopied(JobId, Vec<DatasetName>),
+    /// Notes that a client with [an older reader](Ledger::may_have_older_reader) is about to add to an upload.
+    NoteOlderReader(JobId),
 }
 
 impl Action {
@@ -352,7 +354,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
-            Action::DeleteForgotten(_) | Action::NoteCopied(..) => None,
+            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
@@ -411,6 +413,7 @@ impl Ledger {
             }
             Action::KeepUpload(id) => return self.keep_input(id),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
+            Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),

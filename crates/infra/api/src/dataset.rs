@@ -66,6 +66,9 @@ pub struct DatasetContents {
     /// The jobs whose results it was made of, with their ancestors. The grid may have forgotten their statuses.
     #[serde(default)]
     pub ancestors: Vec<Ancestor>,
+    /// Whether the grid knows that no release before 0.6.0 read any of its files. Those read some files otherwise.
+    #[serde(default)]
+    pub read_as_today: bool,
 }
 
 /// How the store's room is used, in bytes of one copy.

@@ -93,6 +93,9 @@ pub struct KeyUse {
     /// All the files that the job reads. It is null for an open upload, and once a failed job has lost its list.
     #[schema(value_type = Option<Vec<Object>>)]
     pub files: Option<Vec<InputSummary>>,
+    /// Whether the grid knows that no release before 0.6.0 read any of them. Those read some files otherwise.
+    #[serde(default)]
+    pub read_as_today: bool,
 }
 
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.

@@ -176,6 +176,22 @@ fn read_datasets_and_close_uploads(grid: &mut Grid) -> Result<()> {
 }
 
 #[test]
+fn no_dataset_of_0_5_0_is_counted_without_a_word_of_how_that_release_read_it() -> Result<()> {
+    let mut grid = Grid::empty()?;
+    unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;
+    grid.start_trusted_nodes()?;
+    for _before_and_after in 0..2 {
+        for dataset in grid.json::<Vec<Dataset>>("dataset list")? {
+            let submitted = grid.command(&format!("job submit dataset:{}", dataset.id)).output()?;
+            let said = String::from_utf8_lossy(&submitted.stderr);
+            assert!(submitted.status.success() && said.contains("FASTA with comment lines"), "{said}");
+        }
+        grid.run("cluster activate")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_sample_keeps_the_key_of_0_5_0_until_the_next_format_is_active() -> Result<()> {
     let mut grid = Grid::empty()?;
     unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;

@@ -4,18 +4,17 @@
 //! fetched them, and how a release cut them. Where those differ, it is still the same request if it has the job's parameters, and
 //! each of its files is known to be one of the job's. What cannot be told is taken to differ.
 
+pub(crate) mod older_reader;
+
 use std::collections::BTreeSet;
 
-use assay_api::{Cause, KeyUse};
+use assay_api::KeyUse;
 use assay_dataflow::{JobId, Pipeline, ProgramRef};
 use assay_program::{Catalog, InputSummary, Sha256};
 use assay_tidewater::Params;
-use indicatif::ProgressBar;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::{
-    Client, Error, InputSource, JobRequest, LocalFile, input::ReadOptions, plan::UNKNOWN_SIZE, upload::Cutter,
-};
+use crate::{Client, Error, InputSource, JobRequest, plan::UNKNOWN_SIZE};
 
 /// What stands for a file's contents.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -41,17 +40,21 @@ impl Client {
         self.get(&format!("/v1/uploads?key={}", utf8_percent_encode(key, NON_ALPHANUMERIC))).await
     }
 
+    /// Likewise, but `None` also if the coordinator cannot say.
+    async fn known_key_use(&self, key: &str) -> Result<Option<KeyUse>, Error> {
+        match self.key_use(key).await {
+            Err(Error::Refused(_)) => Ok(None),
+            found => found,
+        }
+    }
+
     /// The job that the request's key has made, if it has the same parameters and files.
     pub(crate) async fn job_of_same_request(
         &self,
         request: &JobRequest,
         catalog: &dyn Catalog,
     ) -> anyhow::Result<Option<JobId>> {
-        let earlier = match self.key_use(&request.key).await {
-            Ok(Some(earlier)) => earlier,
-            Ok(None) | Err(Error::Refused(_)) => return Ok(None),
-            Err(error) => return Err(error.into()),
-        };
+        let Some(earlier) = self.known_key_use(&request.key).await? else { return Ok(None) };
         let draft = request.plan.draft(UNKNOWN_SIZE, self.fleet().await?);
         // Only the ledger can say that an input is kept, since a deletion may be on its way.
         let is_alike = computes_the_same(&draft, &earlier.draft) && !request.room.keep_input;
@@ -78,43 +81,11 @@ impl Client {
         if ours != theirs {
             return Ok(None);
         }
-        check_every_release_reads_alike(request, &draft, catalog, earlier.id).await?;
-        if request.input.datasets().next().is_some() {
-            eprintln!(
-                "warning: if release 0.5.0 made job {}, it did not cut the dataset as it would its files. To run it again, use \
-                 another key.",
-                earlier.id
-            );
+        if !earlier.read_as_today {
+            self.check_every_release_reads_alike(request, &draft, catalog, earlier.id).await?;
         }
         Ok(Some(earlier.id))
     }
-}
-
-/// Equal files need not have given `job` the records that they give today, and nothing says which release read them. Release 0.5.0 took
-/// comments for bases, and accepted files that are now refused, such as those whose qualities may be Phred+64.
-async fn check_every_release_reads_alike(
-    request: &JobRequest,
-    draft: &Pipeline,
-    catalog: &dyn Catalog,
-    job: JobId,
-) -> anyhow::Result<()> {
-    let JobRequest { plan, key, input, .. } = request;
-    let files = input.local_files();
-    if files.iter().all(LocalFile::is_streamed) {
-        return Ok(());
-    }
-    let (program, cutting) = (catalog.load(draft, plan.attachments())?, plan.cutting(draft, UNKNOWN_SIZE));
-    let options = ReadOptions { checksums: false, ..request.options };
-    Cutter::start(program, files, cutting, options, &ProgressBar::hidden()).names().await?;
-    let Some(file) = files.iter().map(LocalFile::input_file).find(|file| file.has_shown_comments()) else {
-        return Ok(());
-    };
-    let message = format!(
-        "the key \"{key}\" already made job {job}, which may have read the comment lines of {} as bases, as release 0.5.0 did; \
-         choose another key, or delete that job",
-        file.name
-    );
-    Err(Error::from(Cause::Conflict.because(message)).into())
 }
 
 /// A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.

@@ -15,7 +15,7 @@ use assay_api::{
     notary::{Measured, parse_bearer},
     signed_url::without_signature,
 };
-use assay_commitment::{Hash, PieceTable};
+use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
 use assay_tidewater::Packing;
@@ -25,6 +25,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
+    keys::older_reader::warn_of_older_datasets,
     measured_input::MeasuredInput,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats,
@@ -63,6 +64,11 @@ impl JobRequest {
     /// The datasets that it reads where they lie, and those that are among its files.
     fn all_datasets(&self) -> Vec<&DatasetContents> {
         self.datasets.iter().chain(self.input.datasets()).collect()
+    }
+
+    /// All the parts that the job reads, in its order.
+    pub(crate) fn arrange(&self, uploaded: Vec<PieceRef>) -> Vec<PieceRef> {
+        self.plan.arrange(self.datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
     }
 
     /// The grid makes this check only for the datasets that it is told of.
@@ -161,6 +167,7 @@ impl Client {
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
         draft.program.version = versions_max.fold(draft.program.version, u32::min);
         request.check_can_recut(&draft, catalog)?;
+        warn_of_older_datasets(request, &draft, progress);
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -293,18 +300,19 @@ impl Client {
         let JobRequest { plan, key, options, name, datasets, .. } = request;
         let declared_bases = request.room.declared_bytes.map(|bytes| bases(&[declared_sample(bytes)]));
         let samples = &if declared_bases.is_some() { UNKNOWN_SIZE.into() } else { request.samples(input) };
-        let arrange = |uploaded: Vec<_>| {
-            plan.arrange(datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
-        };
         let cutting = request.cutting(&upload.draft, input);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
             let files = match input {
                 MeasuredInput::Files(files) => files,
-                MeasuredInput::Urls(_, found) => return check_versions_known(found, key, upload.id),
+                MeasuredInput::Urls(_, found) => {
+                    check_versions_known(found, key, upload.id)?;
+                    let reading = (input, program, cutting);
+                    return Box::pin(self.check_imports_alike(request, upload, reading, progress)).await;
+                }
             };
             let cutter = Cutter::start(program, files, cutting, *options, progress);
-            let parts = PieceTable(arrange(cutter.names().await?));
+            let parts = PieceTable(request.arrange(cutter.names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
             return Ok(());
         }
@@ -333,7 +341,7 @@ impl Client {
         };
         let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
-        let names = arrange(parts.iter().map(|ack| ack.body.piece).collect());
+        let names = request.arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
         let (parts, order) = if datasets.is_empty() {
             let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();

@@ -19,6 +19,7 @@ mod jobs;
 mod keys;
 mod lists;
 mod lookup;
+mod older_clients;
 mod order;
 mod public;
 mod publication;

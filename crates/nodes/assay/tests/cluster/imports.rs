@@ -2,6 +2,7 @@
 
 mod costs;
 mod false_replies;
+mod older_readers;
 mod replies;
 mod results;
 mod resuming;

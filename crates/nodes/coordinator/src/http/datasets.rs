@@ -60,6 +60,7 @@ fn contents(shared: &Shared, submitter: &Submitter, id: &str) -> Result<DatasetC
         dataset: describe(shared, ledger, kept, ledger.inputs_time_left().remove(&kept.job)),
         packed_by: with_included(ledger, kept).map(|input| input.packed_by.clone()).collect(),
         ancestors: ledger.recorded_sources(&files).into_iter().map(super::report::ancestor).collect(),
+        read_as_today: !ledger.may_have_older_reader(kept.job),
         files,
         parts: with_included(ledger, kept).flat_map(|input| input.parts.iter().copied()).collect(),
     })

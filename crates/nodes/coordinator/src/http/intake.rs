@@ -16,12 +16,13 @@ use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
     Json,
     extract::{Path, State},
+    http::HeaderMap,
 };
 
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, datasets, refused, stored,
+    check_name, datasets, older_clients, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -32,6 +33,7 @@ const KEY_BYTES_MAX: usize = 256;
 pub async fn open(
     State(shared): Api,
     submitter: Submitter,
+    headers: HeaderMap,
     Json(request): Json<NewUpload>,
 ) -> JsonReply<Upload> {
     let NewUpload { key, fingerprint, mut draft, expected_bytes, sources, room } = request;
@@ -74,15 +76,9 @@ pub async fn open(
         return Err(try_again());
     };
     if !copied.is_empty() && submitter.ledger.format() >= 6 {
-        // With the same tag, it would be taken for a copy of the first order.
-        let untagged = Submitter {
-            tag: None,
-            ledger: submitter.ledger.clone(),
-            name: submitter.name.clone(),
-            ..submitter
-        };
-        untagged.order(&shared, Action::NoteCopied(id, copied)).await?;
+        submitter.untagged().order(&shared, Action::NoteCopied(id, copied)).await?;
     }
+    older_clients::note(&shared, &submitter, id, &headers).await?;
     let (draft, submitted_input, early) = if id == fresh {
         (draft, None, None)
     } else {

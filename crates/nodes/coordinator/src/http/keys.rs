@@ -25,5 +25,6 @@ fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<Key
         id,
         draft: ledger.draft_of_key(name, key)?.clone(),
         files: job.filter(|job| job.inputs.len() as u64 == job.input_files).map(|job| job.inputs.to_vec()),
+        read_as_today: !ledger.may_have_older_reader(id),
     })
 }

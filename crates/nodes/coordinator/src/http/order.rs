@@ -71,6 +71,11 @@ impl Submitter {
         outcomes.into_iter().try_for_each(|outcome| self.check(outcome).map(drop))
     }
 
+    /// The same caller, for a request's second order. With the same tag, that would be taken for a copy of the first.
+    pub fn untagged(&self) -> Self {
+        Self { tag: None, ledger: self.ledger.clone(), name: self.name.clone(), ..*self }
+    }
+
     /// Whether another copy of this request has taken effect.
     pub fn is_done_already(&self) -> bool {
         self.tag.is_some_and(|tag| self.ledger.outcome_of(self.request(tag.nonce)) == Some(&Outcome::Done))

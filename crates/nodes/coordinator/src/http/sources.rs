@@ -14,14 +14,14 @@ use assay_protocol::Access;
 use axum::{
     Json,
     extract::{Path, State},
-    http::{HeaderMap, header::USER_AGENT},
+    http::HeaderMap,
 };
 
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
     intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, no_upload, note_in_use},
-    refused, stored,
+    older_clients, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -41,7 +41,8 @@ pub async fn list(
         return Err(Cause::NotFound.because(why));
     }
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
-    check_client_reads(&upload.draft.program.params, &headers)?;
+    older_clients::check_reads(&upload.draft.program.params, &headers)?;
+    older_clients::note(&shared, &submitter, id, &headers).await?;
     // A `job add` begins here, and must overtake a deletion that is still on its way.
     note_in_use(&shared, &submitter, id).await?;
     let parts_of = |source: &Option<_>| source.as_deref().map(|source: &FinishedSource| source.parts.clone());
@@ -59,19 +60,6 @@ pub async fn list(
         },
         sources,
     }))
-}
-
-/// Release 0.5.0 ignores parameters that it does not know. Under this one, it would mask nearly every base of a BAM file.
-fn check_client_reads(params: &str, headers: &HeaderMap) -> Result<(), Problem> {
-    let is_old = headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(b"assay/0.5."));
-    if is_old
-        && serde_json::from_str::<serde_json::Value>(params)
-            .is_ok_and(|it| it.get("min_quality_in_phred_64").is_some())
-    {
-        return Err(Cause::Conflict
-            .because("this job has --quality-offset 64, which your release of assay lacks; upgrade it"));
-    }
-    Ok(())
 }
 
 /// Say how many files a source is about to upload. It is refused if the job would have too many, with those of the others.

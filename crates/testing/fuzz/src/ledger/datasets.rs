@@ -37,6 +37,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     let measure = StoreMeasure { notary, disk_bytes: Some(1 << 30), copies, gone: Vec::new() };
     history.apply(Command::MeasuredAt(measure.into(), DiskFacts { site: notary, empty_bytes: 1 << 31 }));
     history.order(Action::NoteCopied(JobId(5), vec![kept]));
+    history.order(Action::NoteOlderReader(JobId(5)));
     let [ledgers_copied, ledgers_due, stores_due] = Default::default();
     history.order(Action::BeginBackup(Backup {
         id: 1,

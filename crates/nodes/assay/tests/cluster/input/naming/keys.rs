@@ -151,9 +151,24 @@ fn read_of_unclear_encoding() -> String {
 fn equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise() {
     let scene = Scene::new(1);
     scene.write("noted.fa", &format!(">a\n{0}\n;a cat\n{0}\n", "GATTACAGGC".repeat(4)));
-    let first = scene.job("--key noted a.fq noted.fa").id;
-    assert_eq!(scene.job("--key noted a.fq noted.fa").id, first);
-    scene.expect_refusal("--key noted noted.fa a.fq", "the comment lines of noted.fa");
+    let first = scene.job("--key new a.fq noted.fa").id;
+    assert_eq!(scene.job("--key new noted.fa a.fq").id, first);
+    scene.write("sheet.csv", "sample,file\nann,noted.fa\n");
+    let submit = "assay job submit --samples sheet.csv";
+    assert_eq!(scene.run(submit), scene.run(&format!("{submit} --mappers 2")));
+
+    let old = scene.run("assay job open --key old --sources 1 --keep-input");
+    take_up_as_0_5_0(&scene.cluster, &old);
+    scene.run(&format!("assay job add {old} --source 0 noted.fa && assay job close {old}"));
+    scene.expect_refusal("--key old noted.fa", "the comment lines of noted.fa");
+
+    let dataset = format!("dataset:{}", scene.cluster.wait(old.parse().unwrap()).unwrap().dataset.unwrap());
+    let joined = scene.keep(&format!("--key joined {dataset} a.fq"));
+    scene.expect_refusal("--key joined noted.fa a.fq", "the comment lines of noted.fa");
+    for (dataset, is_doubted) in [(dataset, true), (joined, true), (scene.keep("noted.fa"), false)] {
+        let said = scene.run(&format!("assay job submit {dataset} 2>&1"));
+        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{said}");
+    }
 }
 
 #[test]

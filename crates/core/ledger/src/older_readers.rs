@@ -1,0 +1,47 @@
+//! Which inputs may have been read by release 0.5.0, or an earlier one.
+//!
+//! Those took FASTA's comments for bases, and accepted files that are now refused. So equal files need not give the records today
+//! that they gave such a job, and a client that repeats it must look again.
+
+use assay_dataflow::JobId;
+use imbl::OrdSet;
+
+use crate::{Ledger, Outcome};
+
+impl Ledger {
+    /// Whether that may be so of this upload, job or kept input. Before format 6, nothing records that it is not.
+    pub fn may_have_older_reader(&self, id: JobId) -> bool {
+        self.format() < 6 || self.added.older_readers.contains(&id)
+    }
+
+    pub(crate) fn note_older_reader(&mut self, upload: JobId) -> Outcome {
+        if self.format() < 6 || self.upload(upload).is_none() {
+            return Outcome::Stale;
+        }
+        self.added.older_readers.insert(upload);
+        Outcome::Done
+    }
+
+    /// A job that has just been acknowledged has the records of its datasets.
+    pub(crate) fn inherit_older_reader(&mut self, job: JobId) {
+        let includes = &self.closed_input(job).expect("the job was acknowledged").includes;
+        if includes.iter().any(|id| self.added.older_readers.contains(id)) {
+            self.added.older_readers.insert(job);
+        }
+    }
+
+    /// Call it when an upload, a job or a kept input has gone. The note stays while another of them has that id.
+    pub(crate) fn forget_reader(&mut self, id: JobId) {
+        if !self.has_job_or_input(id) {
+            self.added.older_readers.remove(&id);
+        }
+    }
+
+    pub(crate) fn has_job_or_input(&self, id: JobId) -> bool {
+        self.owner(id).is_some() || self.closed_input(id).is_some()
+    }
+
+    pub(crate) fn migrate_older_readers(&self) -> OrdSet<JobId> {
+        self.jobs.keys().copied().chain(self.datasets.inputs().map(|(id, _)| id)).collect()
+    }
+}
