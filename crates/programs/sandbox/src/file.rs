@@ -416,7 +416,8 @@ impl PipelineParser<'_> {
     ) -> Result<(usize, Exports), String> {
         let in_module = |cause| format!("{}: {cause}", path.display());
         let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
-        let exports = admit::admit(&wasm, admit::Rules::Current).map_err(in_module)?.exports;
+        let exports =
+            admit::admit(&wasm, admit::Rules::Current).map_err(explain_mismatch).map_err(in_module)?.exports;
         if exports.is_reactor {
             return Err(in_module(
                 "is a WASI reactor, whose constructors would not run, and whose buffered output would be lost; link it \
@@ -525,4 +526,11 @@ impl StageEntry {
             proof_method: self.seal.map_or(ProofMethod::FullAudit(auditors), SealKind::proof_method),
         }
     }
+}
+
+/// A linker takes a kernel for the library's function of the same name, and then builds a module whose types do not match.
+fn explain_mismatch(cause: String) -> String {
+    let advice =
+        ". If a kernel has the name of a function of C's library, such as log, exp or round, rename it";
+    if cause.contains("type mismatch") { cause + advice } else { cause }
 }

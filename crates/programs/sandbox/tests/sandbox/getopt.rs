@@ -27,6 +27,11 @@ fn a_ported_program_finds_zeros_after_the_end_of_a_mapped_file() {
     assert_prints_as_with_glibc(&["mapped.c"], 4096);
 }
 
+#[test]
+fn a_ported_programs_mappings_begin_at_a_page() {
+    assert_prints_as_with_glibc(&["aligned.c"], 500);
+}
+
 /// The program can open the first of its sources.
 fn assert_prints_as_with_glibc(sources: &[&str], bytes_min: usize) {
     let dir = tempfile::tempdir().unwrap();
