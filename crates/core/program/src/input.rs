@@ -3,6 +3,7 @@
 mod local;
 mod name;
 mod saved_text;
+mod seen;
 
 use std::{
     fs::{self, File},
@@ -19,6 +20,7 @@ pub use self::{
     local::FileIdentity,
     name::{refused_name, shown_name},
     saved_text::read_saved_text,
+    seen::{SeenFiles, stem_and_ending},
 };
 use crate::{
     Sha256,

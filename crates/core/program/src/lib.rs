@@ -26,7 +26,8 @@ pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
 pub use input::{
-    CutError, FileIdentity, InputFile, InputSummary, ProgramFile, read_saved_text, refused_name, shown_name,
+    CutError, FileIdentity, InputFile, InputSummary, ProgramFile, SeenFiles, read_saved_text, refused_name,
+    shown_name, stem_and_ending,
 };
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;

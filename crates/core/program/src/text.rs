@@ -123,7 +123,14 @@ impl<R: Records> Parser<'_, R> {
         if head.starts_with(b"@HD\tVN:") || head.starts_with(b"@SQ\tSN:") {
             return Err(self.malformed(1, "is SAM; read it as <(samtools fastq FILE)"));
         }
-        Ok(())
+        // These have no magic number, and only where reads are due can they be told from other data.
+        let advice = match head {
+            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => "is compressed with zlib; read it as <(pigz -dz < FILE)",
+            // Its properties, its dictionary's size, and a length that is not known.
+            [..=224, 0, _, _, _, rest @ ..] if rest.starts_with(&[0xff; 8]) => contents::LZMA_ADVICE,
+            _ => return Ok(()),
+        };
+        Err(self.malformed(1, advice))
     }
 
     fn fasta(&mut self) -> Result<u64, CutError> {

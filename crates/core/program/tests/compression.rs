@@ -155,6 +155,8 @@ fn what_cannot_be_read_is_refused_with_a_way_round() {
         ("cat FILE | zstd --long=28", "over 128 MiB"),
         ("xz -c --lzma2=preset=0,dict=192MiB FILE", "over 128 MiB"),
         ("xz -c --format=lzma FILE", "LZMA"),
+        ("xz -c --format=lzma --lzma1=lc=0,pb=0 FILE", "LZMA"),
+        ("xz -c --format=lzma --lzma1=lc=1,lp=2,pb=1 FILE", "LZMA"),
         ("tar -czf - FILE", "tar archive"),
         ("iconv -t UTF-16 FILE", "UTF-16"),
         (r"tr '\n' '\r' < FILE", "carriage return"),
@@ -164,6 +166,7 @@ fn what_cannot_be_read_is_refused_with_a_way_round() {
     let with_dictionary =
         shell("zstd -q --train -B999 --maxdict=999 FILE -o words && zstd -c -D words FILE", &text);
     assert_refused(&with_dictionary, "was compressed with a dictionary");
+    assert_refused(&[b"\x78\x9c", &shell("gzip -nc FILE", &text)[10..]].concat(), "is compressed with zlib");
 }
 
 /// Each start of some bgzip data that ends with a block, but for the whole.

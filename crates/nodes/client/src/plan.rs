@@ -37,8 +37,13 @@ pub trait JobPlanner: Send + Sync {
         self.draft(declared, fleet)
     }
 
-    /// As [`cutting`](Self::cutting), for such an input with so many pipes.
-    fn cutting_for_declared(&self, draft: &Pipeline, declared: &[InputSample], _pipes: usize) -> CutOptions {
+    /// As [`cutting`](Self::cutting), for such an input, of which the files and pipes are `_measured`.
+    fn cutting_for_declared(
+        &self,
+        draft: &Pipeline,
+        declared: &[InputSample],
+        _measured: &[InputSample],
+    ) -> CutOptions {
         self.cutting(draft, declared)
     }
 
@@ -67,6 +72,11 @@ pub trait JobPlanner: Send + Sync {
     /// The likeliest size of what the upload will store. The grid grants that much before the first byte is sent.
     fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
         file_bytes(input).saturating_add(self.attachments().iter().map(|piece| piece.name().bytes).sum())
+    }
+
+    /// What the parts of these files take at least, however small they are declared to be.
+    fn bytes_despite_declaration(&self, _measured: &[InputSample]) -> u64 {
+        0
     }
 
     /// The bytes of the program's attachments, in order.
@@ -122,8 +132,13 @@ impl JobPlanner for TidewaterPlanner {
         plan::draft_for_declared(self.params, bases(declared), narrow(fleet), self.widths)
     }
 
-    fn cutting_for_declared(&self, draft: &Pipeline, declared: &[InputSample], pipes: usize) -> CutOptions {
-        plan::cutting_for_declared(draft, bases(declared), pipes)
+    fn cutting_for_declared(
+        &self,
+        draft: &Pipeline,
+        declared: &[InputSample],
+        measured: &[InputSample],
+    ) -> CutOptions {
+        declared_cutting(draft, bases(declared), measured, 1)
     }
 
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
@@ -150,6 +165,22 @@ impl JobPlanner for TidewaterPlanner {
     fn choices(&self) -> String {
         format!("{:?}", [self.widths.mappers, self.widths.reducers, self.widths.graph_tasks])
     }
+}
+
+/// How one of a k-mer job's `sources` cuts what it has `measured`. If that alone is more than was declared, the declaration must not
+/// make it into more parts than a job may have.
+pub(crate) fn declared_cutting(
+    draft: &Pipeline,
+    declared_bases: u64,
+    measured: &[InputSample],
+    sources: usize,
+) -> CutOptions {
+    let mut cutting = plan::cutting_for_declared(draft, declared_bases, pipes(measured) * sources);
+    if bases(measured) > declared_bases {
+        let least = plan::part_bytes_min(bases(measured).saturating_mul(sources as u64));
+        cutting.part_bytes = cutting.part_bytes.max(least);
+    }
+    cutting
 }
 
 pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
@@ -247,6 +278,11 @@ impl JobPlanner for UserPipeline {
         serde_json::to_string(&self.draft.stages).expect("stages always serialize")
     }
 
+    /// Its records are stored whole. But a BAM file may be mostly tags, which are not, and it begins as gzip does.
+    fn bytes_despite_declaration(&self, measured: &[InputSample]) -> u64 {
+        file_bytes(&Vec::from_iter(measured.iter().filter(|(_, head)| *head != [0x1f]).cloned())) / 10 * 9
+    }
+
     fn attachments(&self) -> &[Piece] {
         &self.attachments
     }
@@ -264,4 +300,15 @@ impl JobPlanner for UserPipeline {
 fn sizes_that_add_up_to_more_than_can_be_counted_do_not_look_small() {
     let input = [(Some(u64::MAX), b">".to_vec()), (Some(1000), b">".to_vec())];
     assert_eq!([bases(&input), file_bytes(&input)], [u64::MAX; 2]);
+}
+
+#[test]
+fn files_that_are_far_larger_than_declared_make_a_job_that_can_run() {
+    let (planner, fleet) = (TidewaterPlanner::default(), Fleet::default());
+    let (declared, measured) = ([declared_sample(1 << 20)], [(Some(1 << 40), b"@".to_vec())]);
+    let draft = planner.draft_for_declared(&declared, fleet);
+    let part_bytes = planner.cutting_for_declared(&draft, &declared, &measured).part_bytes as u64;
+    let sizes = vec![part_bytes; (planner.likely_stored_bytes(&measured) / part_bytes) as usize];
+    assert!(sizes.len() <= PARTS_MAX as usize, "{} parts", sizes.len());
+    assert_eq!(planner.finish(&draft, UNKNOWN_SIZE, fleet, &sizes).validate(), Ok(()));
 }

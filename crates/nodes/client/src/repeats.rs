@@ -4,6 +4,7 @@
 //! Paths to one file are found before anything is uploaded. A pipe can be told only by its checksum, once it is read.
 //! A coordinator compares the files of several sources.
 
+mod compressed;
 mod pipes;
 mod spellings;
 
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{bail, ensure};
 use assay_api::DatasetContents;
-use assay_program::InputSummary;
+use assay_program::{InputSummary, SeenFiles};
 use indicatif::ProgressBar;
 use percent_encoding::percent_decode_str;
 
@@ -20,7 +21,7 @@ use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
 const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
-/// Refuses two paths that lead to one file.
+/// Refuses two paths that lead to one file, or to a file and its compressed copy.
 pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
     let mut of_results = BTreeSet::new();
     for file in
@@ -36,7 +37,11 @@ pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
             Some(first) => bail!("{first} is given more than once, also as {}. {ADVICE}", file.name),
         }
     }
-    Ok(())
+    compressed::check_copies(files.iter().filter(|file| is_on_disk(file)).map(LocalFile::input_file))
+}
+
+fn is_on_disk(file: &LocalFile) -> bool {
+    file.bytes.is_some() && !file.is_streamed()
 }
 
 /// Refuses an input that names a file twice.
@@ -59,8 +64,18 @@ pub(crate) fn check_contents(
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let is_pipe = |at: usize| matches!(input, MeasuredInput::Files(files) if files[at].bytes.is_none());
-    let (mut seen, mut is_warned) = (BTreeMap::new(), false);
+    let was_compared = |at: usize| matches!(input, MeasuredInput::Files(files) if is_on_disk(&files[at]));
+    let (mut seen, mut stems, mut is_warned) = (BTreeMap::new(), SeenFiles::default(), false);
     for (at, file) in read.iter().enumerate().filter(|(_, file)| file.records > 0) {
+        if let Some((first, copy)) = stems.add_by_stem(at, file)
+            && !(was_compared(first) && was_compared(at))
+        {
+            bail!(
+                "{} and {} seem to be one file, which is given more than once. {ADVICE}",
+                copy.name,
+                file.name
+            );
+        }
         let Some(first) = file.sha256.and_then(|sha256| seen.insert(sha256, at)) else { continue };
         let equal = format!("{} and {} have the same contents", read[first].name, file.name);
         if is_pipe(first) || is_pipe(at) || is_one_object(&read[first].name, &file.name) {

@@ -18,7 +18,7 @@ use crate::{
     door::when_admitted,
     input::ReadOptions,
     measured_input::MeasuredInput,
-    plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_sample, pipes},
+    plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_cutting, declared_sample, pipes},
     submit::is_conflict,
     upload::{EarlyWork, Uploader},
 };
@@ -44,7 +44,12 @@ impl Client {
             planner.draft_for_declared(&declared, fleet)
         };
         let input_bytes = planner.likely_stored_bytes(&declared);
-        check_size(&draft, planner.cutting_for_declared(&draft, &declared, 1), input_bytes, fleet)?;
+        check_size(
+            &draft,
+            planner.cutting_for_declared(&draft, &declared, UNKNOWN_SIZE),
+            input_bytes,
+            fleet,
+        )?;
         let fingerprint = Hash::of_value("assay sources", &sources);
         let room = UploadRoom {
             copied_datasets: Vec::new(),
@@ -83,7 +88,7 @@ impl Client {
             self.save_source((&upload, index, count), (&input, options), cutting, catalog, progress)
         };
         let cutting = match declared_bases(upload.input_bytes) {
-            Some(bases) => plan::cutting_for_declared(draft, bases, pipes(&samples) * count),
+            Some(bases) => declared_cutting(draft, bases, &samples, count),
             None => plan::cutting_for_source(draft, bases(&samples), pipes(&samples), count),
         };
         // The ledger knows a finished source by its parts. Either the release that opened the upload has cut those, or a later one.

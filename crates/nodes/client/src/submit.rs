@@ -114,7 +114,7 @@ impl JobRequest {
     fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
         let samples = self.samples(uploaded);
         match self.room.declared_bytes {
-            Some(_) => self.plan.cutting_for_declared(draft, &samples, pipes(&uploaded.samples())),
+            Some(_) => self.plan.cutting_for_declared(draft, &samples, &uploaded.samples()),
             None => self.plan.cutting(draft, &samples),
         }
     }
@@ -179,6 +179,7 @@ impl Client {
         let attached_bytes = plan.likely_stored_bytes(&[]);
         if pipes(&samples) == 0 {
             let bytes = plan.likely_stored_bytes(&uploaded) - attached_bytes;
+            let bytes = bytes.max(plan.bytes_despite_declaration(&measured.samples()));
             check_size(&draft, request.cutting(&draft, &measured), bytes, fleet)?;
         }
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);

@@ -18,6 +18,7 @@ use super::{
 use crate::{CutError, InputFile, InputSummary, Sha256, checksum::Sha256Thread};
 
 const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
+pub(super) const LZMA_ADVICE: &str = "is compressed with LZMA; read it as <(xz -dc FILE)";
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -163,7 +164,7 @@ impl<'a> InputContents<'a> {
             (b"\0\0\xfe\xff", UTF_32),
             (b"\xff\xfe", UTF_16),
             (b"\xfe\xff", UTF_16),
-            (b"\x5d\0\0", "is compressed with LZMA; read it as <(xz -dc FILE)"),
+            (b"\x5d\0\0", LZMA_ADVICE),
         ];
         let found = self
             .fill()

@@ -9,7 +9,7 @@ use assay_api::{
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_ledger::{Action, FILES_MAX, FinishedSource, Refusal};
-use assay_program::{InputSummary, Sha256};
+use assay_program::{InputSummary, SeenFiles};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -113,13 +113,33 @@ pub async fn finish(
     let source = Box::new(FinishedSource { parts, inputs: inputs.iter().map(InputSummary::shown).collect() });
     // A source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
-        let mut seen = SeenFiles::default();
+        let mut seen = SeenSources::default();
         finished(upload).for_each(|(at, other)| _ = seen.add(at, other));
         seen.add(index, &source)?;
+    }
+    // The ledger knows a finished source by its parts, and files with no k-mer have none.
+    if let Some(Some(earlier)) = upload.sources.get(index as usize)
+        && source.parts.is_empty()
+        && !may_be_same_files(&earlier.inputs, &source.inputs)
+    {
+        return Err(refused(Refusal::SourceDiffers(index)));
     }
     stored::confirm(&shared, id, &source.parts).await?;
     submitter.order(&shared, Action::FinishSource { upload: id, index, source }).await?;
     Ok(Json(()))
+}
+
+/// Neither names nor order count, and checksums only if every file has one.
+fn may_be_same_files(one: &[InputSummary], other: &[InputSummary]) -> bool {
+    let has_checksums = one.iter().chain(other).all(|file| file.sha256.is_some());
+    let [one, other] = [one, other].map(|files| {
+        let contents =
+            |file: &InputSummary| (file.bytes, file.records, file.sha256.filter(|_| has_checksums));
+        let mut all = Vec::from_iter(files.iter().map(contents));
+        all.sort();
+        all
+    });
+    one == other
 }
 
 /// Turn an upload whose sources have all finished into a job. The reply is the acknowledgement.
@@ -146,7 +166,7 @@ pub async fn close(
     let parts = checked(&shared, id, parts).await?;
     // Two sources that finish at the same moment do not see each other.
     if !allow_repeats {
-        let mut seen = SeenFiles::default();
+        let mut seen = SeenSources::default();
         finished(upload).try_for_each(|(index, source)| seen.add(index, source))?;
     }
     let inputs = finished(upload).flat_map(|(_, source)| &source.inputs).map(InputSummary::shown).collect();
@@ -177,28 +197,19 @@ fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &Finish
     (0..).zip(&upload.sources).filter_map(|(index, source)| Some((index, source.as_deref()?)))
 }
 
-/// Finds a file that two sources both have. They may be on different machines, so files are told by their checksums, and
-/// by their names and sizes where one has none.
+/// Finds a file that two sources both have.
 #[derive(Default)]
-struct SeenFiles<'a> {
-    by_checksum: BTreeMap<Sha256, SeenFile<'a>>,
-    by_name: BTreeMap<(&'a str, u64, u64), SeenFile<'a>>,
+struct SeenSources<'a> {
+    files: SeenFiles<'a>,
     by_parts: BTreeMap<&'a [PieceRef], u32>,
 }
 
-/// A source, and one of its files.
-type SeenFile<'a> = (u32, &'a InputSummary);
-
-impl<'a> SeenFiles<'a> {
+impl<'a> SeenSources<'a> {
     /// Notes all of a source's files, and fails if an earlier source has one of them.
     fn add(&mut self, index: u32, source: &'a FinishedSource) -> Result<(), Problem> {
         let mut repeat = None;
-        for file in source.inputs.iter().filter(|file| file.records > 0) {
-            let equal = file.sha256.map(|sha256| *self.by_checksum.entry(sha256).or_insert((index, file)));
-            let namesake =
-                *self.by_name.entry((&file.name, file.bytes, file.records)).or_insert((index, file));
-            let namesake = Some(namesake).filter(|(_, other)| other.sha256.and(file.sha256).is_none());
-            if let Some((at, other)) = equal.into_iter().chain(namesake).find(|&(at, _)| at != index) {
+        for file in &source.inputs {
+            if let Some((at, other)) = self.files.add(index as usize, file) {
                 let [ours, theirs] = [file, other].map(|file| file.shown().name);
                 repeat.get_or_insert(format!("{ours} of source {index} seems to be {theirs} of source {at}"));
             }

@@ -76,6 +76,11 @@ pub fn cutting_for_declared(draft: &Pipeline, bases: u64, streams: usize) -> Cut
     CutOptions { pipe_growth, ..CutOptions::new(part_bytes as usize) }
 }
 
+/// The least size of a part, if files of about `bases` bases are not to make too many. Unlike a pipe's, their parts do not grow.
+pub fn part_bytes_min(bases: u64) -> usize {
+    (bases / BASES_PER_BYTE / PARTS_WANTED_MAX).min(PART_BYTES_MAX) as usize
+}
+
 /// The size at which a mapper's input, of `split` bytes, is a whole number of parts.
 fn even_part_bytes(split: u64) -> u64 {
     match split.div_ceil(PART_BYTES_COMFORTABLE) {

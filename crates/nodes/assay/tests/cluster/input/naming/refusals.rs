@@ -81,3 +81,21 @@ fn a_client_of_release_0_5_0_adds_no_source_to_a_job_in_phred_64() {
         assert_eq!(reply.unwrap().status(), status, "{client} with {offset}");
     }
 }
+
+#[test]
+fn a_finished_source_with_no_kmer_takes_no_other_file() {
+    let scene = Scene::new(1);
+    scene.write("one.fa", ">a\nACGT\n");
+    scene.write("other.fa", ">a\nTTTT\n");
+    let add = format!("assay job add {} --source 0", scene.run("assay job open --sources 1"));
+    scene.run(&format!("{add} one.fa && {add} one.fa && {add} --no-checksums ./one.fa"));
+    let said = scene.bash(&format!("{add} other.fa")).succeed().unwrap_err().to_string();
+    assert!(said.contains("from other files"), "{said}");
+}
+
+#[test]
+fn a_pipelines_input_of_too_many_parts_is_refused_unread_however_small_it_is_declared() {
+    let scene = Scene::new(1);
+    scene.run("truncate -s 1G a.fq");
+    scene.expect_refusal("--pipeline show --input-size 1kB a.fq", "parts that a job may have");
+}

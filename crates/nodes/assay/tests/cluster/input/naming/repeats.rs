@@ -54,3 +54,24 @@ fn two_samples_cannot_have_one_object_under_two_spellings() {
         scene.expect_refusal("--samples sheet.csv", "is given more than once");
     }
 }
+
+#[test]
+fn a_file_beside_its_compressed_copy_is_refused() {
+    let scene = Scene::new(1);
+    let id = scene.run("gzip -k a.fq; gzip < c.fq > b.fq.gz; assay job open --sources 2");
+    scene.run(&format!("assay job add {id} --source 0 a.fq b.fq"));
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,a.fq.gz\n");
+    for twice in [
+        "job submit a.fq a.fq.gz",
+        "job submit --pipeline show --no-checksums a.fq a.fq.gz",
+        "job submit 's3://lab/a.fq*'",
+        "job submit --samples sheet.csv",
+        "reference --out refused a.fq a.fq.gz",
+        &format!("job add {id} --source 1 a.fq.gz"),
+    ] {
+        let said = scene.bash(&format!("assay {twice}")).succeed().expect_err(twice).to_string();
+        assert!(said.contains("is given more than once"), "{said}");
+        scene.run(&format!("assay {twice} --allow-repeats"));
+    }
+    assert_eq!(scene.job("b.fq b.fq.gz").root, scene.reference("b.fq c.fq"));
+}
