@@ -2,6 +2,7 @@
 
 - **Found by** an independent attack on the fixes for 0.7.0.
 - **How it showed:** With its files in another order, a key was refused. With other `--mappers`, a sheet made a second job.
-- **Cause:** [Our fix](old-key-finds-misread-job.md) cannot tell which release made a job.
-- **Fix:** **Open.** None has been built. We kept that fix, since its bug was a wrong answer.
-- **Test:** [`comments-make-second-job`](../../tests/known-bugs/comments-make-second-job), which is expected to fail.
+- **Cause:** [Our fix](old-key-finds-misread-job.md) could not tell which release made a job.
+- **Fix:** [The ledger records that](../older-readers.md), and equal checksums are enough for a job of today's reader.
+- **Test:** `equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise`.
+- **Cost:** None. A job from before format 6 is still found only in the same order and with the same options, since it may be wrong.

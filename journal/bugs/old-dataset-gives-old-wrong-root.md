@@ -3,6 +3,7 @@
 - **Found by** an independent check of the clients in 0.6.0.
 - **How it showed:** After the upgrade, a count of the dataset gave the old root, and a count of its file [the right one](fasta-comments-read-as-bases.md).
 - **Cause:** A dataset for k-mers holds packed bases, as they were read then.
-- **Fix:** None is possible. The packed letters of a comment are those of a read, and the text is gone, so such a dataset has the same bytes as a sound one of another file. Refusing all datasets of 0.5.0 would put sound data out of reach. The changelog says to count such files again from the files.
-- **Test:** None.
-- **Cost:** None.
+- **Fix:** None is possible. The packed letters of a comment are those of a read, and the text is gone, so such a dataset has the same bytes as a sound one of another file. Refusing all datasets of 0.5.0 would put sound data out of reach.
+  But [the ledger now knows](../older-readers.md) which datasets may be of that release, and each job on one says so.
+- **Test:** `no_dataset_of_0_5_0_is_counted_without_a_word_of_how_that_release_read_it`.
+- **Cost:** Sound datasets from before format 6 draw the warning too.
