@@ -69,7 +69,6 @@ impl Store {
     /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
     pub async fn collect(&self, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let (mut outcome, here) = (Ok(()), BTreeSet::from_iter(self.volume.jobs().await?));
-        let given_up = self.volume.given_up.jobs();
         let lost: Vec<_> = self.health().lost.into_keys().collect();
         if here.is_empty() && lost.is_empty() {
             self.volume.checklist.retain(|_| false);
@@ -79,6 +78,7 @@ impl Store {
         // makes us ask about that job.
         let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
         listed.retain(|_, needed| *needed != Needed::Nothing);
+        let given_up = self.volume.given_up.due_jobs(|job| listed.contains_key(job));
         self.volume.collected_for.lock().unwrap().retain(|job, needed| listed.get(job) == Some(needed));
         self.volume.checklist.retain(|job| here.contains(&job) || listed.contains_key(&job));
         let has_ended = |job: &JobId| listed.get(job).is_some_and(|needed| needed.is_kept());

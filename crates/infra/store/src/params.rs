@@ -56,7 +56,7 @@ pub(crate) const SHED_EVERY: Duration = Duration::from_secs(30);
 /// While room is wanted, it pauses after each round for one to four times as long as that took, taken within these bounds.
 pub(crate) const SHED_REST_MIN: Duration = Duration::from_secs(1);
 pub(crate) const SHED_REST_MAX: Duration = Duration::from_secs(30);
-/// A write that was given up may still land. What lands later than this is freed at the notary's next start.
+/// A write that was given up may still land. After this long, it is looked for ever more seldom.
 pub(crate) const LANDS_WITHIN: Duration = Duration::from_secs(600);
 
 // The disk.
