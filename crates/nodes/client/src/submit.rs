@@ -100,7 +100,7 @@ impl JobRequest {
     }
 
     /// What is uploaded, as measured or as declared.
-    fn sizes_of(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
+    pub(crate) fn sizes_of(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
         self.room.declared_bytes.map_or_else(|| uploaded.samples(), |bytes| vec![declared_sample(bytes)])
     }
 

@@ -27,15 +27,15 @@ fn checksums(receipt: Receipt) -> Vec<String> {
 #[test]
 fn split_compressed_empty_piped_and_imported_files_have_the_checksums_of_sha256sum() {
     let (large, small, dir) = (Reads::new("5M", 1), Reads::new("100K", 2), tempfile::tempdir().unwrap());
-    let script = "cp $0 a.fq && cp $1 b.fq && gzip -k b.fq && zstd -q b.fq && xz -k b.fq && bzip2 -k b.fq && touch c.fq";
+    let script = "cp $0 a.fq && cp $1 b.fq && gzip <b.fq >b2.gz && zstd <b.fq >b4.zst && xz <b.fq >b3.xz && bzip2 <b.fq >b1.bz2 && touch c.fq";
     Command::new("sh")
         .args(["-c", script])
         .args([&large.file, &small.file])
         .current_dir(&dir)
         .succeed()
         .unwrap();
-    let files = ["a.fq", "b.fq", "b.fq.bz2", "b.fq.gz", "b.fq.xz", "b.fq.zst", "c.fq"]
-        .map(|name| dir.path().join(name));
+    let files =
+        ["a.fq", "b.fq", "b1.bz2", "b2.gz", "b3.xz", "b4.zst", "c.fq"].map(|name| dir.path().join(name));
     assert!(fs::metadata(&files[0]).unwrap().len() > 8 << 20, "a smaller file is not split");
     let expected = files.each_ref().map(|file| sha256sum(file));
     let bucket = BucketServer::serve(dir.path()).unwrap();

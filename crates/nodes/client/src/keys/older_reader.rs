@@ -6,7 +6,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, NewUpload, Upload};
+use assay_api::{Cause, NewUpload, Upload, UploadRoom};
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutOptions, Program};
@@ -41,13 +41,14 @@ impl Client {
         );
         warn(progress, &format!("{doubt}. They are read again, to find out"));
         let fingerprint = Hash::of_value("assay second reading", &id);
+        let input_bytes = plan.likely_stored_bytes(&request.sizes_of(input));
         let opening = NewUpload {
             key: fingerprint.to_string(),
             fingerprint,
             draft: job.draft.clone(),
             expected_bytes: 1,
             sources: 0,
-            room: assay_api::UploadRoom { result_bytes: Some(0), ..Default::default() },
+            room: UploadRoom { input_bytes, result_bytes: Some(0), ..Default::default() },
         };
         let reading = async {
             let scratch = when_admitted(progress, || self.open_upload(&opening)).await?;
