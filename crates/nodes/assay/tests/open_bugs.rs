@@ -74,16 +74,6 @@ fn earlier_files_stop_restore() {
 }
 
 #[test]
-fn comments_make_second_job() {
-    expect_failure("comments-make-second-job", "comment lines");
-}
-
-#[test]
-fn old_key_finds_wrong_import() {
-    expect_failure_after("0.5.0", "old-key-finds-wrong-import", "the old job");
-}
-
-#[test]
 fn upgraded_upload_deadlocks_job() {
     expect_failure_after("0.4.0", "upgraded-upload-deadlocks-job", "waits for a disk");
 }
