@@ -16,6 +16,11 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::{Client, Error, InputSource, JobRequest, plan::UNKNOWN_SIZE};
 
+/// Added to the refusal of a request to keep an input, if its key's job has the same parameters and files.
+#[derive(Debug, thiserror::Error)]
+#[error("job {0} has these files already, and --keep-input cannot be granted under its key")]
+pub(crate) struct CannotKeepAgain(pub JobId);
+
 /// What stands for a file's contents.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum ContentId {
@@ -56,8 +61,7 @@ impl Client {
     ) -> anyhow::Result<Option<JobId>> {
         let Some(earlier) = self.known_key_use(&request.key).await? else { return Ok(None) };
         let draft = request.plan.draft(UNKNOWN_SIZE, self.fleet().await?);
-        // Only the ledger can say that an input is kept, since a deletion may be on its way.
-        let is_alike = computes_the_same(&draft, &earlier.draft) && !request.room.keep_input;
+        let is_alike = computes_the_same(&draft, &earlier.draft);
         let Some(files) = earlier.files.filter(|_| is_alike && !request.input.has_pipes()) else {
             return Ok(None);
         };

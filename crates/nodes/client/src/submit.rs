@@ -25,7 +25,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
-    keys::older_reader::warn_of_older_datasets,
+    keys::{CannotKeepAgain, older_reader::warn_of_older_datasets},
     measured_input::MeasuredInput,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats,
@@ -141,7 +141,12 @@ impl Client {
     ) -> anyhow::Result<(JobId, bool)> {
         match Box::pin(self.open_and_complete(request, catalog, progress)).await {
             Err(refusal) if is_conflict(&refusal) => {
-                Ok((self.job_of_same_request(request, catalog).await?.ok_or(refusal)?, true))
+                match self.job_of_same_request(request, catalog).await? {
+                    // Only the ledger can say that an input is kept, since a deletion may be on its way.
+                    Some(job) if request.room.keep_input => Err(refusal.context(CannotKeepAgain(job))),
+                    Some(job) => Ok((job, true)),
+                    None => Err(refusal),
+                }
             }
             outcome => outcome,
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use assay_api::{Acknowledged, ClusterStatus, KeyUse, signed_url::without_signature};
+use assay_api::{Acknowledged, Cause, ClusterStatus, KeyUse, signed_url::without_signature};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_program::Catalog;
@@ -31,7 +31,7 @@ use crate::{
         wait::{ensure_finalized, wait},
     },
     input::{is_result, is_url},
-    keys::without_default_offset,
+    keys::{CannotKeepAgain, without_default_offset},
     measured_input::MeasuredInput,
     repeats,
     submit::{is_conflict, is_malformed},
@@ -43,8 +43,23 @@ const RESUME: &str = "To resume, with no risk of a second job, run the same comm
 
 /// A sample's key is in use, and the grid cannot tell that this is the same request. That must not hold up the other samples.
 #[derive(Debug, thiserror::Error)]
-#[error("it was submitted before")]
-struct SubmittedBefore;
+enum KeyInUse {
+    #[error("it was submitted before")]
+    Job,
+    #[error(
+        "it has an unfinished upload, and no job. To begin anew, run `assay job delete {0}` and then this command. It cannot be resumed"
+    )]
+    Upload(JobId),
+}
+
+impl KeyInUse {
+    async fn by(client: &Client, id: JobId) -> Result<Self, Error> {
+        match client.status(id).await {
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => Ok(Self::Upload(id)),
+            status => status.map(|_| Self::Job),
+        }
+    }
+}
 
 #[derive(Serialize)]
 struct SampleJob<'a, T> {
@@ -70,7 +85,7 @@ impl Submit {
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
             let upload = self.count_sample(grid, catalog, &name, files, &input).await;
             let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
-                Err(refusal) if refusal.is::<SubmittedBefore>() => {
+                Err(refusal) if refusal.is::<KeyInUse>() => {
                     doubted.push(format!("{refusal:#}"));
                     continue;
                 }
@@ -98,10 +113,7 @@ impl Submit {
         if self.wait {
             wait_for_all(grid, &jobs, output).await?;
         }
-        ensure!(
-            doubted.is_empty(),
-            "the samples above may have changed since they were submitted. Every other has its job"
-        );
+        ensure!(doubted.is_empty(), "the samples above were refused. Every other has its job");
         Ok(())
     }
 
@@ -188,12 +200,14 @@ impl Submit {
             outcome => outcome,
         };
         let refusal = match outcome {
-            // Another study may have taken the key while this sample was being sent.
-            Err(refusal) if is_conflict(&refusal) && client.key_use(key).await?.is_some() => refusal,
+            Err(refusal) if is_conflict(&refusal) => refusal,
             outcome => return outcome,
         };
-        if *key != keys[2] || input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
-            return Err(under_used_key(refusal));
+        // Another study may have taken the key while this sample was being sent.
+        let Some(KeyUse { id, .. }) = client.key_use(key).await? else { return Err(refusal) };
+        let may_be_namesake = *key == keys[2] && !refusal.is::<CannotKeepAgain>();
+        if !may_be_namesake || input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
+            return Err(refusal.context(KeyInUse::by(&client, id).await?));
         }
         eprintln!(
             "warning: a job called {name} has other reads or options, so this is a second of that name."
@@ -218,10 +232,6 @@ async fn choose_key<'a>(
     }
     let format = client.get::<ClusterStatus>("/v1/cluster").await?.format;
     Ok((if format < KEYS_SHOWN_SINCE_FORMAT { oldest } else { newest }, None))
-}
-
-fn under_used_key(error: anyhow::Error) -> anyhow::Error {
-    if is_conflict(&error) { error.context(SubmittedBefore) } else { error }
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

@@ -185,3 +185,17 @@ fn a_stated_encoding_holds_for_a_sample_whose_key_an_earlier_study_has_taken() {
     assert_eq!(scene.cluster.status(job).unwrap().root, scene.reference(&format!("{flags} april/reads.fq")));
     assert_eq!(scene.run(&submit), printed);
 }
+
+#[test]
+fn a_sample_whose_dataset_was_deleted_is_not_counted_again_and_holds_up_no_other() {
+    let scene = Scene::new(1);
+    let submit = "assay job submit --wait --keep-input --samples sheet.csv";
+    scene.write("sheet.csv", "sample,file\nann,a.fq\n");
+    let ann = scene.run(submit).strip_prefix("ann\t").unwrap().parse().unwrap();
+    scene.run(&format!("assay dataset delete {}", scene.cluster.status(ann).unwrap().dataset.unwrap()));
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,b.fq\n");
+    let said = scene.bash(submit).succeed().unwrap_err().to_string();
+    assert!(said.contains("whose dataset has been deleted") && scene.job_count() == 2, "{said}");
+    assert!(scene.run("assay job submit --samples sheet.csv").starts_with(&format!("ann\t{ann}\nbo")));
+    assert_eq!(scene.job_count(), 2);
+}
