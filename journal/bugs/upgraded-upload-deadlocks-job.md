@@ -6,5 +6,12 @@
 - **Fix:** A notary that starts has the ledger charge every part that it holds of an open upload. That works in every format. From format 6, a part whose charge is refused counts as another program's file. See [the rule](../real-room.md).
 - **Test:** `a_notary_that_starts_charges_the_parts_that_the_ledger_has_not_counted`.
 - **Cost:** One question for each such part at each start. The upload's week begins again.
-- **Still open:** [The script](../../tests/known-bugs/upgraded-upload-deadlocks-job) hung again in one of our last three runs. The upload was counted, and the job had outgrown its claim, so it should have failed.
-  The disk's measure had fallen by 5 MB during the run. We take it that the ledger saw a shrunken store, for which a job waits: it asks only whether the job's *next* output would have fitted, and not the whole result. No fix has been tried.
+
+## A second cause
+
+- **How it showed:** [The script](../../tests/known-bugs/upgraded-upload-deadlocks-job) still hung in one run of three. The job had outgrown its claim, and should have failed. But the disk's measure had fallen by 5 MB.
+- **Cause:** The ledger blamed an outage, for which a job waits, if the job's *next* output would have fitted before it. That holds for every job that runs out of room, once a disk has shrunk by one output.
+- **Fix:** From format 6, the rest of the stage must have fitted too. Each of its outputs is taken to be the smaller of the one that waits and the mean of those before.
+  The mean of all would fail a job in a real outage for one huge file. Jobs from before any measure now follow the same rule.
+- **Test:** `a_job_that_would_not_have_fitted_before_a_disk_shrank_fails`; `a_job_that_may_have_fitted_before_a_disk_shrank_waits_although_one_file_is_huge`.
+- **Cost:** It is an estimate. A job that has outgrown its claim during an outage, and whose first outputs are its largest, can fail although it would have fitted. It keeps its input.

@@ -92,10 +92,22 @@ impl Job {
     /// The room that the rest of `want`'s stage will need, if its outputs are like those that have asked.
     fn projected_bytes(&self, want: Want) -> u64 {
         let mean = self.claim.asked_bytes.saturating_add(want.bytes) / (self.claim.asked.len() as u64 + 1);
-        let stage = want.task.stage;
-        let have_room = self.counts(stage).stored.max(self.claim.asked.len() as u32);
-        let left = self.pipeline.stage(stage).tasks.saturating_sub(have_room + 1);
-        mean.saturating_sub(self.claim.share).saturating_mul(left.into())
+        self.rest_of_stage(want, mean)
+    }
+
+    /// Likewise, if they are like the smaller of `want` and the mean of those before it. So one huge output predicts nothing.
+    fn cautiously_projected_bytes(&self, want: Want) -> u64 {
+        let so_far = self.claim.asked_bytes.max(self.counts(want.task.stage).held_bytes);
+        self.rest_of_stage(want, want.bytes.min(so_far / u64::from(self.tasks_with_room(want).max(1))))
+    }
+
+    fn rest_of_stage(&self, want: Want, bytes_each: u64) -> u64 {
+        let left = self.pipeline.stage(want.task.stage).tasks.saturating_sub(self.tasks_with_room(want) + 1);
+        bytes_each.saturating_sub(self.claim.share).saturating_mul(left.into())
+    }
+
+    fn tasks_with_room(&self, want: Want) -> u32 {
+        self.counts(want.task.stage).stored.max(self.claim.asked.len() as u32)
     }
 }
 
@@ -121,24 +133,21 @@ impl Ledger {
     /// Why the job waits for room, if it does.
     pub fn room_wait(&self, job: &Job) -> Option<RoomWait> {
         let want = job.claim.wanted?;
-        let fits = |capacity| self.spare_beside(self.datasets.total().grant, capacity, job, want) >= 0;
-        Some(if !self.added.held.is_empty() && self.stores.capacity().is_some_and(fits) {
+        let fits = |capacity: Option<Capacity>, rest_bytes| {
+            let taken = self.datasets.total().grant.with(Footprint::new(0, rest_bytes), u64::saturating_add);
+            capacity.is_some_and(|capacity| self.spare_beside(taken, capacity, job, want) >= 0)
+        };
+        // With no measure from a job's time, any other program's file may be newer than the job.
+        let before_outage = job.claim.promised_on.or_else(|| self.capacity_if_empty());
+        // An outage is to blame only if the whole result would have fitted without it.
+        let rest_bytes = if self.format() >= 6 { job.cautiously_projected_bytes(want) } else { 0 };
+        Some(if !self.added.held.is_empty() && fits(self.stores.capacity(), 0) {
             RoomWait::Backup
-        } else if job.claim.promised_on.map_or_else(|| self.would_fit_empty_disks(job, want), fits) {
+        } else if fits(before_outage, rest_bytes) {
             RoomWait::ShrunkenStores
         } else {
             RoomWait::OtherJobs
         })
-    }
-
-    /// With no measure from a job's time, any other program's file may be newer than the job.
-    fn would_fit_empty_disks(&self, job: &Job, want: Want) -> bool {
-        let taken = self
-            .datasets
-            .total()
-            .grant
-            .with(Footprint::new(0, job.projected_bytes(want)), u64::saturating_add);
-        self.capacity_if_empty().is_some_and(|capacity| self.spare_beside(taken, capacity, job, want) >= 0)
     }
 
     /// Whether a disk was lost or filled after the job was acknowledged.

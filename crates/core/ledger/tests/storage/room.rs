@@ -210,6 +210,33 @@ fn a_disk_that_another_program_fills_stops_new_grants_and_fails_no_job() {
     assert_eq!(grid.wait_of(1), None);
 }
 
+/// Whether a job of 32 files fails, whose first have these sizes, once its disk has lost `lost_mb`. It must come to lack room.
+fn fails_on_a_shrunken_disk(format: u32, lost_mb: u64, files_mb: &[u64]) -> bool {
+    let mut grid = Grid::in_format(format);
+    grid.measure(DISK_BYTES);
+    grid.pipeline.stages[0].tasks = 32;
+    grid.pipeline.stages[0].extras = vec![Extra::File("{}".into())];
+    grid.acknowledge(1, 300, 7);
+    grid.measure(DISK_BYTES - lost_mb * MB);
+    assert!(!(0..).zip(files_mb).all(|(at, mb)| {
+        let task = TaskId::new(0, at);
+        grid.apply(Command::Grow { job: JobId(1), task, bytes: mb * MB, at: 0 }) == Outcome::Done
+    }));
+    grid.ledger.job(JobId(1)).unwrap().phase == Phase::Failed
+}
+
+#[test]
+fn a_job_that_would_not_have_fitted_before_a_disk_shrank_fails() {
+    assert_eq!([5, 6].map(|format| fails_on_a_shrunken_disk(format, 40, &[20; 32])), [false, true]);
+}
+
+#[test]
+fn a_job_that_may_have_fitted_before_a_disk_shrank_waits_although_one_file_is_huge() {
+    for files_mb in [&[12; 32][..], &[100], &[1, 1, 100], &[45, 2, 2, 2, 2, 2, 2, 2]] {
+        assert!(!fails_on_a_shrunken_disk(6, 370, files_mb), "{files_mb:?}");
+    }
+}
+
 #[test]
 fn the_largest_output_on_the_largest_disk_overflows_no_grant() {
     let mut grid = Grid::in_format(5);
