@@ -13,7 +13,7 @@ use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Listing};
 use assay_protocol::{Fate, Finalization, Needed};
 use futures::future::BoxFuture;
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
     Error, Key, Kind, Store,
@@ -76,8 +76,7 @@ impl Store {
         }
         // A collected job's result may have been deleted since. Absence from this list deletes nothing: it only
         // makes us ask about that job.
-        let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
-        listed.retain(|_, needed| *needed != Needed::Nothing);
+        let listed = jobs_with_needs(ledger).await?;
         let given_up = self.volume.given_up.due_jobs(|job| listed.contains_key(job));
         self.volume.collected_for.lock().unwrap().retain(|job, needed| listed.get(job) == Some(needed));
         self.volume.checklist.retain(|job| here.contains(&job) || listed.contains_key(&job));
@@ -87,11 +86,20 @@ impl Store {
         if has_one_ended || wanted.len() < lost.len() || self.has_any_come_back(wanted, ledger).await {
             self.volume.repair_trigger.look_again();
         }
-        // A dead coordinator makes this question slow, so it is put once a round at most.
-        let is_contested = OnceCell::new();
+        // A dead coordinator makes this question slow, so it is put once for each list at most.
+        let mut is_contested = OnceCell::new();
         let is_turn =
             self.collections.fetch_add(1, Relaxed).is_multiple_of(1 + self.peers.len() / ASKERS_A_ROUND);
-        for job in here {
+        outcome = self.collect_unlisted(here.iter().copied(), &listed, ledger, &is_contested).await;
+        let mut unlisted_due = Instant::now() + COLLECT_EVERY;
+        for job in here.into_iter().filter(|job| listed.contains_key(job)) {
+            // Looking through a restored disk takes minutes or hours, and no deletion should wait for that.
+            if Instant::now() >= unlisted_due {
+                let (here, listed) = (self.volume.jobs().await?, jobs_with_needs(ledger).await?);
+                is_contested = OnceCell::new();
+                outcome = outcome.and(self.collect_unlisted(here, &listed, ledger, &is_contested).await);
+                unlisted_due = Instant::now() + COLLECT_EVERY;
+            }
             if !is_turn && listed.get(&job) == Some(&Needed::Everything) {
                 self.volume.forget_collection(job);
                 outcome = outcome.and(self.remind_ledger(job, ledger).await);
@@ -99,6 +107,23 @@ impl Store {
             }
             if given_up.contains(&job) || !self.has_no_garbage(job, listed.get(&job).copied()).await {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
+            }
+        }
+        outcome
+    }
+
+    /// Collects the jobs that are `here` and seem to need nothing. Each is asked about again.
+    async fn collect_unlisted(
+        &self,
+        here: impl IntoIterator<Item = JobId>,
+        listed: &BTreeMap<JobId, Needed>,
+        ledger: &dyn LedgerQueries,
+        is_contested: &OnceCell<bool>,
+    ) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for job in here {
+            if !listed.contains_key(&job) {
+                outcome = outcome.and(self.collect_job(job, ledger, is_contested).await);
             }
         }
         outcome
@@ -249,6 +274,10 @@ impl Store {
     pub(crate) async fn result_files(&self, job: JobId, listing: PieceRef) -> Result<Objects, Error> {
         files_of_result(job, listing, &self.load(Kind::Result.key(job, listing.hash)).await?)
     }
+}
+
+async fn jobs_with_needs(ledger: &dyn LedgerQueries) -> Result<BTreeMap<JobId, Needed>, Error> {
+    Ok(ledger.jobs().await?.into_iter().filter(|&(_, needed)| needed != Needed::Nothing).collect())
 }
 
 /// The files that these `bytes` of a listing name, and the listing itself.

@@ -9,6 +9,7 @@ use assay_commitment::Piece;
 use assay_dataflow::{JobId, Listing, ResultFile};
 use assay_store::{Key, Kind, Needed, inventory};
 use futures::{StreamExt, stream};
+use tokio::sync::oneshot;
 
 use crate::cluster::{Cluster, JOB, piece, until};
 
@@ -69,4 +70,35 @@ async fn a_start_finds_that_a_large_jobs_pack_was_written_to() {
     cluster.corrupt(0, packed);
     start(&mut cluster).await;
     assert!(inventory(&cluster.dir(0)).contains(&packed));
+}
+
+#[tokio::test]
+async fn a_deletion_does_not_wait_until_all_other_jobs_have_been_looked_through() {
+    for is_deleted_before_the_round in [true, false] {
+        let (cluster, listing) = (Cluster::of(1), Piece::from_bytes(Listing::new(Vec::new()).encode()));
+        let (store, world, others) = (cluster.node(0).clone(), cluster.world.clone(), [1, 2].map(JobId));
+        for job in others.into_iter().chain([JOB]) {
+            store.save(job, Kind::Result, &listing).await.unwrap();
+        }
+        let [(first_asked, first_answer), (second_asked, _second_answer)] = others.map(|job| {
+            let ((asks, asked), (answer, release)) = (oneshot::channel(), oneshot::channel());
+            world.results.lock().unwrap().insert(job, listing.name());
+            world.held_fates.lock().unwrap().insert(job, (asks, release));
+            (asked, answer)
+        });
+        let kept = Needed::Result { listing: listing.name() };
+        cluster.ledger_says(Some(if is_deleted_before_the_round { Needed::Nothing } else { kept }));
+        tokio::spawn(async move { store.collect(&*world).await });
+        let is_erased = || inventory(&cluster.dir(0)).iter().all(|key| key.job != JOB);
+        first_asked.await.unwrap();
+        assert_eq!(is_erased(), is_deleted_before_the_round);
+
+        cluster.ledger_says(Some(Needed::Nothing));
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(15)).await;
+        tokio::time::resume();
+        drop(first_answer);
+        second_asked.await.unwrap();
+        assert!(is_erased());
+    }
 }

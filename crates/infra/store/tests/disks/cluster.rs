@@ -49,6 +49,8 @@ pub struct World {
     /// Finalized jobs other than [`JOB`], with their listings.
     pub results: Mutex<BTreeMap<JobId, PieceRef>>,
     pub is_backing_up: AtomicBool,
+    /// A question about the fate of one of these jobs is reported to the first channel, and waits for the second to close.
+    pub held_fates: Mutex<BTreeMap<JobId, HeldQuestion>>,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
     /// Whether the ledger goes back to before `JOB` just when it is asked for those parts.
@@ -72,6 +74,8 @@ pub struct World {
     /// The requests that have reached frozen nodes. Their bodies are not read.
     pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
+
+type HeldQuestion = (oneshot::Sender<()>, oneshot::Receiver<()>);
 
 pub struct HeldRequest {
     request: Request,
@@ -167,6 +171,11 @@ impl LedgerQueries for World {
 
     fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
         Box::pin(async move {
+            let held = self.held_fates.lock().unwrap().remove(&job);
+            if let Some((asked, release)) = held {
+                asked.send(()).ok();
+                release.await.ok();
+            }
             Ok(match self.of(job).await? {
                 Needed::Everything => self.awaited_plan.lock().unwrap().map_or(Fate::NoResult, Fate::Awaited),
                 Needed::Result { listing } | Needed::Input { listing: Some(listing) } => {
