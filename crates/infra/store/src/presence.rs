@@ -92,6 +92,11 @@ impl Presence {
         self.detector.lock().unwrap().heard(self.started.elapsed());
     }
 
+    /// Whether it has been heard since this process started.
+    pub fn has_answered(&self) -> bool {
+        self.has_answered.load(Relaxed)
+    }
+
     pub fn pinged_us(&self) {
         *self.pinged_us_at.lock().unwrap() = Instant::now();
         self.pings_unreturned.store(0, Relaxed);

@@ -237,6 +237,33 @@ impl Store {
         } else {
             is_outnumbered(ours, theirs, draining, quorum).then_some(Withdrawal::Outnumbered)
         };
+        self.has_looked_for_split.fetch_or(heard.iter().all(|peer| peer.presence.has_answered()), Relaxed);
+    }
+
+    /// Waits until a notary that has just started knows that it is not on the smaller side of a split. Either most notaries have
+    /// answered it, or the coordinators have said that the silent ones are not at work.
+    pub async fn until_not_outnumbered(&self) {
+        while self.may_be_outnumbered() {
+            sleep(SELF_CHECK_EVERY).await;
+        }
+    }
+
+    fn may_be_outnumbered(&self) -> bool {
+        if self.has_looked_for_split.load(Relaxed) {
+            return *self.split.lock().unwrap() == Some(Withdrawal::Outnumbered);
+        }
+        let side = |is_ours| {
+            self.peers
+                .iter()
+                .filter(move |peer| peer.presence.has_answered() == is_ours)
+                .map(|peer| peer.id())
+        };
+        is_outnumbered(
+            side(true).chain([self.me]).collect(),
+            side(false).collect(),
+            &self.draining,
+            self.quorum(),
+        )
     }
 
     async fn keep_checking(&self) {
@@ -346,15 +373,31 @@ mod tests {
         }
     }
 
-    /// Expected to fail: see journal/bugs/withdrawn-side-rejoins-at-failover.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it may be on the smaller side")]
     async fn a_notary_that_has_just_started_takes_no_work_before_it_has_heard_the_others() {
         let keys: Vec<_> = (0..7).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
-        let peers: Vec<_> = keys.iter().map(|key| assay_protocol::Peer::open(key.id(), Vec::new())).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
+        let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
-        assert!(store.withdrawal().is_some(), "it may be on the smaller side");
+        let having_heard = |others: usize| {
+            let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+            store.peers[..others].iter().for_each(|peer| peer.presence.heard());
+            store.note_online(&[], &[]);
+            store
+        };
+        let takes_work =
+            |store: &Store| futures::FutureExt::now_or_never(store.until_not_outnumbered()).is_some();
+        assert!(takes_work(&having_heard(3)), "a dead minority delays nothing");
+
+        let store = having_heard(2);
+        assert!(!takes_work(&store), "it may be on the smaller side");
+        let watching =
+            futures::future::join_all(store.peers[2..].iter().map(|peer| store.ping_as_needed(peer)));
+        tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
+        for (online, are_the_others_dead) in [(&ids[..], false), (&ids[..3], true)] {
+            store.note_online(online, &[]);
+            assert_eq!(takes_work(&store), are_the_others_dead);
+        }
     }
 
     /// Each side has had the settings that drain a notary of its own, and the leader has had one of those.

@@ -73,6 +73,8 @@ pub struct Store {
     pub(crate) disk: DiskProbe,
     pub(crate) bucket: BucketProbe,
     pub(crate) split: Mutex<Option<Withdrawal>>,
+    /// Whether `split` has been worked out since every other notary had the time to answer.
+    pub(crate) has_looked_for_split: AtomicBool,
     pub(crate) other_incarnation: Mutex<Option<Withdrawal>>,
     pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
     /// The bytes of objects that other notaries have read from this one.
@@ -175,6 +177,7 @@ impl Store {
             disk: DiskProbe::default(),
             bucket: BucketProbe::default(),
             split: Mutex::default(),
+            has_looked_for_split: AtomicBool::new(false),
             other_incarnation: Mutex::default(),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),

@@ -13,10 +13,21 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use crate::jobs::CLIENT_WAIT_MAX;
 
 /// Middleware for the routes that save.
 pub async fn refuse_saves(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
-    unless_withdrawn(store, |_| true, next.run(request)).await
+    let answer = async {
+        match timeout(CLIENT_WAIT_MAX, store.until_not_outnumbered()).await {
+            Ok(()) => next.run(request).await,
+            Err(_) => {
+                Cause::Unavailable.because("most other notaries have yet to answer this one").into_response()
+            }
+        }
+    };
+    unless_withdrawn(store.clone(), |_| true, answer).await
 }
 
 /// Middleware for the routes that read. The last notary standing must still hand out results.
