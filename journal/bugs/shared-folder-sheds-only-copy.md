@@ -7,4 +7,4 @@
   A second check found that this was not enough with several shared folders, since other witnesses were then asked. So every notary that answers is asked, and if any sees the file, nothing is deleted.
   Comparing inodes and times would not do, since two fresh disks can give the same. Refusing to start would stop a grid that had run like that so far.
 - **Test:** `notaries_that_share_one_folder_do_not_delete_its_only_copy`; `a_notary_sheds_nothing_from_a_folder_that_it_shares_with_one_that_is_no_witness`.
-- **Cost:** One empty file, and one question to every notary, for each batch. Such a grid still has one real copy where its status counts several, and two witnesses that share a folder count as two for a third notary.
+- **Cost:** One empty file, and one question to every notary, for each batch. That such copies still counted as several was [mended later](shared-folder-counts-twice.md).

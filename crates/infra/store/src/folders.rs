@@ -47,3 +47,5 @@ pub(crate) fn files_in(folder: &Path) -> io::Result<Vec<PieceRef>> {
 }
 
 pub(crate) const FINALIZED_FOLDER: &str = "finalized";
+/// The empty file in a store's folder that its notary keeps locked.
+pub const LOCK_FILE: &str = "LOCK";

@@ -78,7 +78,7 @@ pub use bucket::Bucket;
 pub use departures::OwnFile;
 pub use error::Error;
 pub use excerpt::Excerpt;
-pub use folders::is_job_folder;
+pub use folders::{LOCK_FILE, is_job_folder};
 pub use format::OpenError;
 pub use garbage::LedgerQueries;
 pub use health::ShareHealth;

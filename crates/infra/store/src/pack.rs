@@ -129,6 +129,12 @@ impl Pack {
         fs::metadata(&self.path).map_or(0, |file| file.len())
     }
 
+    /// Whether good records that are not in the index still take room, as after a compaction that failed or was cut short.
+    pub fn has_dead_records(&self) -> bool {
+        self.file_bytes()
+            > self.skipped_bytes + self.spans.values().map(RecordSpan::record_bytes).sum::<u64>()
+    }
+
     pub fn names(&self) -> impl Iterator<Item = Hash> {
         self.spans.keys().copied()
     }
@@ -168,7 +174,7 @@ impl Pack {
         Ok(())
     }
 
-    /// Drops all other objects. A crash loses none of those that are kept.
+    /// Drops all other objects, and any dead records. A crash loses none of those that are kept.
     pub fn retain(&mut self, keep: impl Fn(Hash) -> bool, reserve: &DiskReserve) -> io::Result<()> {
         if self.has_unread {
             self.disown_all_but(keep);
@@ -176,19 +182,21 @@ impl Pack {
         }
         if !self.names().any(&keep) {
             self.spans.clear();
+            self.skipped_bytes = 0;
             return self.remove();
         }
-        if self.names().all(&keep) {
+        if self.names().all(&keep) && !self.has_dead_records() {
             return Ok(());
         }
         let (old, unfinished) = (File::open(&self.path)?, self.path.with_file_name(format!("{FILE_NAME}#1")));
         let kept = self.spans.iter().filter(|&(&name, _)| keep(name));
-        let kept_bytes: u64 = kept.clone().map(|(_, span)| HEADER_BYTES as u64 + u64::from(span.bytes)).sum();
+        let kept_bytes: u64 = kept.clone().map(|(_, span)| span.record_bytes()).sum();
         let Ok(_claim) = reserve.claim_spare(kept_bytes) else { return self.compact(&keep, || {}) };
         let copied = File::create(&unfinished)
             .and_then(|new| append(&new, 0, kept.map(|(&name, span)| Ok((name, span.read(&old)?)))))
             .and_then(|spans| fs::rename(&unfinished, &self.path).map(|()| spans));
         self.spans = copied.inspect_err(|_| drop(fs::remove_file(&unfinished)))?.into_iter().collect();
+        self.skipped_bytes = 0;
         sync_folders(&self.path)
     }
 
@@ -223,6 +231,10 @@ impl Pack {
 impl RecordSpan {
     fn of(object: &[u8], record_offset: u64) -> Self {
         Self { offset: record_offset + HEADER_BYTES as u64, bytes: object.len() as u32 }
+    }
+
+    fn record_bytes(&self) -> u64 {
+        HEADER_BYTES as u64 + u64::from(self.bytes)
     }
 
     fn read(self, mut file: &File) -> io::Result<Bytes> {

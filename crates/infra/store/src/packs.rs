@@ -101,6 +101,10 @@ impl Packs {
         self.visit(job, kind, |pack| Ok(pack.has_unread())).await
     }
 
+    pub async fn has_dead_records(&self, job: JobId, kind: Kind) -> Result<bool, Error> {
+        self.visit(job, kind, |pack| Ok(pack.has_dead_records())).await
+    }
+
     pub async fn read_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         let this = self.clone();
         self.visit(job, kind, move |pack| this.scan_again(job, kind, pack)).await

@@ -109,7 +109,7 @@ impl Store {
         if check.done().is_some() {
             return Ok(true);
         }
-        let (mut found, mut deleted) = (0, 0);
+        let (mut found, mut deleted, mut is_freed) = (0, 0, true);
         for kind in SHED_KINDS.into_iter().filter(|&kind| self.peers.len() >= self.copies(kind)) {
             let surplus = self.volume.good_copies(job, kind).await?.into_iter();
             let (packed, files): (Vec<_>, Vec<_>) = surplus
@@ -120,11 +120,20 @@ impl Store {
             for copies in files.chunks(FILES_AT_ONCE).chain([&packed[..]]) {
                 deleted += self.give_up(job, kind, copies, round).await?;
             }
+            is_freed &= self.drop_dead_records(job, kind, round).await?;
         }
-        if found == 0 && round.placement == self.placement_digest() {
+        if found == 0 && is_freed && round.placement == self.placement_digest() {
             check.finish(Size::default());
         }
-        Ok(deleted == found)
+        Ok(deleted == found && is_freed)
+    }
+
+    /// Frees the room of copies that were given up when their pack could not be rewritten. Returns whether none is left.
+    async fn drop_dead_records(&self, job: JobId, kind: Kind, round: &Round<'_>) -> Result<bool, Error> {
+        if self.volume.has_dead_records(job, kind).await? && !round.ledger.is_backing_up().await? {
+            self.volume.delete(job, kind, BTreeSet::new()).await?;
+        }
+        Ok(!self.volume.has_dead_records(job, kind).await?)
     }
 
     /// Deletes those of the `copies` that have their witnesses, and returns how many.

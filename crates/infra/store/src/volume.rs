@@ -27,7 +27,7 @@ use crate::{
     checklist::Checklist,
     departures::Departures,
     error::is_shortage,
-    folders::{files_in, sync_folders},
+    folders::{LOCK_FILE, files_in, sync_folders},
     given_up::GivenUp,
     health::RepairTrigger,
     multipart::UploadNotes,
@@ -88,7 +88,10 @@ impl Volume {
     pub fn on_disk(dir: &Path, checklist: Option<&Path>) -> Result<Self, Error> {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
-        let is_new = fs::read_dir(&dir)?.flatten().all(|entry| entry.file_name() == "lost+found");
+        let is_new = fs::read_dir(&dir)?
+            .flatten()
+            .map(|entry| entry.file_name())
+            .all(|name| name == "lost+found" || name == LOCK_FILE);
         sync_folders(&dir.join("JOB"))?;
         let checklist = Checklist::open(&dir, checklist);
         remove_unfinished(&dir, &checklist)?;
@@ -404,6 +407,14 @@ impl Volume {
     pub async fn is_pack_partly_unread(&self, job: JobId, kind: Kind) -> Result<bool, Error> {
         match &self.packs {
             Some(packs) => packs.has_unread(job, kind).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Whether the pack still has records that were given up. Any [deletion](Self::delete) tries again to drop them.
+    pub async fn has_dead_records(&self, job: JobId, kind: Kind) -> Result<bool, Error> {
+        match &self.packs {
+            Some(packs) => packs.has_dead_records(job, kind).await,
             None => Ok(false),
         }
     }

@@ -184,6 +184,7 @@ fn empty(own: &Path) -> anyhow::Result<()> {
         fs::remove_dir_all(job)?;
     }
     fs::remove_file(own.join(MOVES)).ok();
+    fs::remove_file(own.join(assay_store::LOCK_FILE)).ok();
     // Format 3 kept this file.
     fs::remove_file(own.join("RETENTION")).ok();
     fs::remove_file(own.join(stamp::FILE_NAME))?;

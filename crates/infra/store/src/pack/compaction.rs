@@ -53,6 +53,7 @@ impl Pack {
             front += bytes as u64;
         }
         file.set_len(front)?;
+        self.skipped_bytes = 0;
         file.sync_data()
     }
 }
@@ -97,6 +98,18 @@ mod tests {
         assert_eq!(on_disk(dir.path()), kept);
         assert!(kept.iter().all(|&name| pack.holds(name)));
         assert_eq!(pack.file_bytes(), pack.objects().map(|it| HEADER_BYTES as u64 + it.bytes).sum::<u64>());
+    }
+
+    #[test]
+    fn what_a_failed_compaction_has_disowned_goes_with_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut pack, kept) = pack_in(dir.path());
+        assert!(!pack.has_dead_records());
+        // This is all that a compaction has done when its first write fails.
+        pack.disown_all_but(|name| kept.contains(&name));
+        pack.retain(|_| true, &DiskReserve::of(Path::new("/proc"))).unwrap();
+        assert_eq!(on_disk(dir.path()), kept);
+        assert!(!pack.has_dead_records());
     }
 
     #[test]

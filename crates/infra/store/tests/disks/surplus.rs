@@ -273,3 +273,19 @@ async fn a_notary_sheds_nothing_from_a_folder_that_it_shares_with_one_that_is_no
     assert_eq!(cluster.node(2).shed(&*cluster.world).await, Ok(false));
     assert!(cluster.path(2, key).exists());
 }
+
+#[tokio::test]
+async fn a_compaction_that_was_cut_short_is_finished_although_no_surplus_is_left() {
+    let (mut cluster, key) = with_a_stand_in(100).await;
+    cluster.stop(0);
+    let pack = cluster.dir(0).join(JOB.to_string()).join("input/pack");
+    let compact = fs::read(&pack).unwrap();
+    fs::write(&pack, compact.repeat(2)).unwrap();
+    cluster.start(0);
+
+    cluster.world.is_backing_up.store(true, Relaxed);
+    assert_eq!(cluster.node(0).shed(&*cluster.world).await, Ok(false));
+    cluster.world.is_backing_up.store(false, Relaxed);
+    assert_eq!(cluster.node(0).shed(&*cluster.world).await, Ok(true));
+    assert_eq!((fs::read(&pack).unwrap(), cluster.holders(key)), (compact, vec![0, 1, 2]));
+}

@@ -313,3 +313,17 @@ async fn a_notary_that_starts_deletes_the_drafts_of_an_interrupted_restore() {
     fs::write(&drafts[2], "like a folder of root's, this is not deleted").unwrap();
     grid.start_notary(0).await.unwrap();
 }
+
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_does_not_start_on_the_store_of_another() {
+    let mut grid = Grid::plan(2).await;
+    grid.launch_notary(0).await.unwrap();
+    let [first, second] = [0, 1].map(|at| grid.configs[at].dir.join("store"));
+    std::fs::create_dir_all(&grid.configs[1].dir).unwrap();
+    std::os::unix::fs::symlink(first, &second).unwrap();
+    let refusal = grid.launch_notary(1).await.unwrap_err().to_string();
+    assert!(refusal.contains("another notary keeps its store"), "{refusal}");
+    std::fs::remove_file(second).unwrap();
+    grid.launch_notary(1).await.unwrap();
+}
