@@ -6,3 +6,5 @@
 - **Fix:** turns are gone, with the other guesses. [Room is granted](../grants.md), so the second job waits at the door. [A write that lacks room evicts later jobs](../eviction.md), on notaries as on workers, and a save needs no room for a second copy in scratch.
 - **Test:** `a_job_that_has_stored_a_small_log_does_not_deadlock_with_a_later_one`, and [the search](../room-search.md).
 - **Cost:** a job whose declared limits do not fit beside a running one's is acknowledged later. An evicted task runs again.
+- **Its script's control once failed a job for room.** If the second job is admitted before the first result is deleted, its claim is cut down, and it outgrows that. Withholding the deletion forces this failure.
+  [The script](../../tests/known-bugs/small-log-deadlocks-jobs) now forces the other order, and demands that both jobs are finalized.

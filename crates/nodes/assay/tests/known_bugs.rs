@@ -194,6 +194,16 @@ fn no_damaged_ledger_is_saved_as_a_backup() {
 }
 
 #[test]
+fn a_notarys_reboot_during_an_upload_takes_no_room_from_its_job() {
+    play("stand-in-copies-deadlock-job", None);
+}
+
+#[test]
+fn a_job_with_a_small_log_and_a_later_one_are_both_finalized() {
+    play("small-log-deadlocks-jobs", None);
+}
+
+#[test]
 fn unequal_sites_leave_less_room() {
     play("room-follows-the-disks --sites", None);
 }

@@ -74,8 +74,8 @@ fn earlier_files_stop_restore() {
 }
 
 #[test]
-fn upgraded_upload_deadlocks_job() {
-    expect_failure_after("0.4.0", "upgraded-upload-deadlocks-job", "waits for a disk");
+fn a_large_file_takes_a_claims_room() {
+    expect_failure("claim-is-not-there --large-file", "a job within its claim");
 }
 
 #[test]
@@ -84,8 +84,8 @@ fn upgraded_job_fails_for_filled_disk() {
 }
 
 #[test]
-fn failed_compaction_keeps_surplus() {
-    expect_failure("failed-compaction-keeps-surplus", "a job within its claim");
+fn a_backup_keeps_a_claims_room() {
+    expect_failure("claim-is-not-there --backup", "a job within its claim");
 }
 
 #[test]

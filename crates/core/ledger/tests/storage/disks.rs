@@ -7,7 +7,7 @@ use assay_protocol::{
 };
 
 use super::{
-    room::{MB, begin_backup, given},
+    room::{DISK_BYTES, MB, begin_backup, given},
     *,
 };
 
@@ -148,6 +148,32 @@ fn what_is_free_beside_a_result_of_one_large_file_can_be_stored() {
         fits
     };
     assert_eq!([5, 6].map(fits_in), [false, true]);
+}
+
+/// Expected to fail: see journal/bugs/claim-is-not-there.md.
+#[test]
+#[should_panic(expected = "the disk is full")]
+fn a_claim_for_small_files_fits_a_disk_with_blocks_of_64_kib() {
+    let mut grid = Grid::with_store();
+    grid.pipeline.stages[0].tasks = 20_000;
+    grid.pipeline.stages[0].extras = vec![Extra::File("{}".into())];
+    let is_admitted = grid.begin(1, given(0, 400)) == Outcome::Opened(JobId(1));
+    assert!(!is_admitted || 20_000 * (64 << 10) <= DISK_BYTES, "the disk is full");
+}
+
+/// Expected to fail: see journal/bugs/claim-is-not-there.md.
+#[test]
+#[should_panic(expected = "a second round has no room")]
+fn a_part_is_granted_room_for_both_rounds_of_its_tallies() {
+    let (mut grid, one_round_bytes) = (Grid::with_store(), 2000 * 40);
+    grid.plan(&[1, 2000]);
+    grid.begin(1, given(1, 0));
+    let [before, after] = [1, 2].map(|name| {
+        assert!(grid.charge(1, piece(name, 1)));
+        grid.ledger.room().granted_bytes
+    });
+    assert!(after - before >= one_round_bytes);
+    assert!(after - before >= 2 * one_round_bytes, "a second round has no room");
 }
 
 #[test]

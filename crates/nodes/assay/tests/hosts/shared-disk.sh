@@ -32,11 +32,23 @@ has_granted() { assay cluster status | grep -qE "room: .* [0-9.]+ MB granted"; }
 ! timeout 120 assay job submit --input-size 500MB --result-size 10MB - < <(reads_that_lose_their_room) 2>refusal ||
     fail "a job was acknowledged with nowhere to keep its input"
 # Whether the door or a notary refuses depends on whether the disks have been measured since.
-is_for_room() { grep -qE "disk is full|too full: it lacks" refusal || fail "$(cat refusal)"; }
-is_for_room
+was_refused_with() {
+    grep -qE "$1" refusal || fail "$(cat refusal)"
+    for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
+}
+was_refused_with "disk is full|too full: it lacks"
+
+say "the door refuses once it knows of the full disks, and a notary while it does not"
+free_room_is() { test "$(assay cluster status --json | grep -oP '"room":[^}]*"free_bytes": *\K-?[0-9]+')" "$@"; }
+eventually free_room_is -lt 10000000
 ! timeout 120 assay job submit large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
-is_for_room
-for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
+was_refused_with "too full: it lacks"
+# What is in a notary's scratch counts as room.
+for n in $HOSTS; do on "h$n" mv $DISK/other $DISK/notary/scratch; done
+eventually free_room_is -gt 200000000
+! timeout 120 assay job submit --result-size 10MB large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
+was_refused_with "disk is full"
+for n in $HOSTS; do on "h$n" mv $DISK/notary/scratch/other $DISK; done
 expect_result "$first" first.fa
 
 say "when another program takes the rest, a job can still be deleted"
