@@ -95,6 +95,7 @@ with tempfile.TemporaryDirectory() as name:
     assert (marsh.query(kmers[:100]) == counts[:100, 1]).all()
     assert marsh.query(kmers[0]) == counts[0, 1]
     assert "submit_samples" in raises(assay.Error, lambda: grid.submit([], samples=folder / "sheet.csv"))
+    assert "in one job" in raises(assay.Error, lambda: grid.submit_samples(folder / "sheet.csv", pipeline="p.toml"))
     # These names take 7 MB, which no command line holds.
     (folder / "one\u00a0read.fa").write_text(f">read\n{read[:31]}\n")
     many = [f"{folder}/{'./' * 1750}one\u00a0read.fa"] * 2000

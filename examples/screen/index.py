@@ -22,12 +22,18 @@ def main(path):
         text = file.read()
     if re.search(r"\r[ \t]*\S", text):
         sys.exit(f"{path} has a carriage return within a line")
-    before, *records = re.split("^>", text, flags=re.MULTILINE)
+    # Files that were joined may each have had a byte order mark.
+    text = re.sub("^\ufeff?[;#].*", "", text, flags=re.MULTILINE)
+    before, *records = re.split("^\ufeff?>", text, flags=re.MULTILINE)
     records = [record.partition("\n") for record in records]
     if before.strip() or not records:
         sys.exit(f"{path} is not FASTA")
     entries = set()
-    for number, (_, _, lines) in enumerate(records):
+    for number, (header, _, lines) in enumerate(records):
+        if not header.strip():
+            sys.exit(f"{path} has a sequence with no name")
+        if ">" in lines:
+            sys.exit(f"{path} has a header among the bases of {header.strip()}; were files joined without a line end?")
         entries.update((seed, number) for seed in seeds("".join(lines.split())))
     with open("reference.names", "w") as file:
         file.writelines(header.split()[0] + "\n" for header, _, _ in records)

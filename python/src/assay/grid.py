@@ -52,8 +52,10 @@ class Grid:
     def submit_samples(self, sheet: StrPath, **options: object) -> dict[str, Job]:
         """Counts each sample of a sheet in a job of its own, and returns the jobs by sample.
 
-        It takes the options of `submit`. Calling it again finds the jobs that were made, and makes only the others.
+        It takes the k-mer options of `submit`. Calling it again finds the jobs that were made, and makes only the others.
         """
+        if options.get("pipeline") is not None:
+            raise Error("a pipeline reads all of a sheet's samples in one job; call submit([], samples=..., pipeline=...)")
         rows = self._run("job", "submit", *flags(samples=os.fspath(sheet), **options))
         return {row["sample"]: Job(self, row["id"]) for row in rows}
 

@@ -108,12 +108,25 @@ pub(crate) fn is_result(name: &Path) -> bool {
 
 /// These names, with those of each `@LIST` in its place. No list is left among them.
 pub(crate) fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    expand_lists_from(names, &|line| line.into())
+}
+
+/// The same, where `resolve` says what a line of a list names.
+pub(crate) fn expand_lists_from(
+    names: &[PathBuf],
+    resolve: &dyn Fn(&str) -> PathBuf,
+) -> anyhow::Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
-    names.iter().try_for_each(|name| spell_out(name, &[], &mut expanded)).map(|()| expanded)
+    names.iter().try_for_each(|name| spell_out(name, resolve, &[], &mut expanded)).map(|()| expanded)
 }
 
 /// `within` has the lists that lead to `name`.
-fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyhow::Result<()> {
+fn spell_out(
+    name: &Path,
+    resolve: &dyn Fn(&str) -> PathBuf,
+    within: &[&str],
+    expanded: &mut Vec<PathBuf>,
+) -> anyhow::Result<()> {
     let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
         check_password(&name.to_string_lossy())?;
         expanded.push(name.into());
@@ -125,7 +138,7 @@ fn spell_out(name: &Path, within: &[&str], expanded: &mut Vec<PathBuf>) -> anyho
     ensure!(!text.trim().is_empty(), "the list {list} names no file");
     let within = [within, &[list]].concat();
     let mut lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
-    lines.try_for_each(|line| spell_out(line.as_ref(), &within, expanded))
+    lines.try_for_each(|line| spell_out(&resolve(line), resolve, &within, expanded))
 }
 
 /// A URL cannot be named in a message if there is no telling where its password ends.

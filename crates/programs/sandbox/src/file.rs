@@ -80,6 +80,13 @@ struct PipelineDocument {
     stage: Vec<Spanned<StageEntry>>,
 }
 
+impl PipelineDocument {
+    fn has_samples(&self) -> bool {
+        self.input.as_ref().is_some_and(|input| input.get_ref().samples)
+            || self.stage.iter().any(|entry| entry.get_ref().is_per_sample())
+    }
+}
+
 /// How many tasks a stage has.
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(untagged, expecting = "expected a number of tasks, or \"samples\"")]
@@ -160,12 +167,22 @@ impl UserPipeline {
 
     /// The side inputs of the form `job:ID/PATH`, each with whether it is decompressed. A file that cannot be parsed has none.
     pub fn results_named_in(path: &Path) -> BTreeMap<String, bool> {
-        let document = fs::read_to_string(path).ok().and_then(|text| toml::from_str(&text).ok());
-        let Some(PipelineDocument { input, stage, .. }) = document else { return BTreeMap::new() };
+        let Some(PipelineDocument { input, stage, .. }) = Self::document(path) else {
+            return BTreeMap::new();
+        };
         let inflate = input.map(Spanned::into_inner).unwrap_or_default().inflate;
         let sides =
             stage.iter().flat_map(|entry| &entry.get_ref().side_inputs).filter_map(|side| side.to_str());
         sides.filter(|side| side.starts_with("job:")).map(|side| (side.into(), inflate)).collect()
+    }
+
+    /// Whether it makes a sample of each of its files. A file that cannot be parsed does not.
+    pub fn reads_samples(path: &Path) -> bool {
+        Self::document(path).is_some_and(|document| document.has_samples())
+    }
+
+    fn document(path: &Path) -> Option<PipelineDocument> {
+        toml::from_str(&fs::read_to_string(path).ok()?).ok()
     }
 
     /// As [`read_for`](Self::read_for), with what the grid has said of the [results that it names](Self::results_named_in).
@@ -288,7 +305,7 @@ impl PipelineParser<'_> {
             |cause: String| self.refuse_at(document.input.as_ref().map_or(0..0, Spanned::span), cause);
         let mut input = document.input.clone().map(Spanned::into_inner).unwrap_or_default();
         input.check().map_err(refuse)?;
-        input.samples |= entries.iter().any(|entry| entry.get_ref().is_per_sample());
+        input.samples = document.has_samples();
         if input.split == RecordSplit::File
             && !entries.first().is_some_and(|first| first.get_ref().is_per_sample())
         {

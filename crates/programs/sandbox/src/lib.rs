@@ -57,6 +57,6 @@ pub use file::{PipelineFileError, UserPipeline};
 pub use params::{NAME, PART_BYTES_MAX, VERSION};
 pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
-pub use samples::sheet::{SampleSheet, Samples};
+pub use samples::sheet::{SampleSheet, Samples, beside as beside_sheet};
 pub use self_test::{SelfTestJob, self_test_job};
 pub use side::StoredSide;

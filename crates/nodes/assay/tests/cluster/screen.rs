@@ -54,4 +54,9 @@ fn the_examples_index_reads_a_reference_as_editors_save_it_or_refuses_it() {
     assert_eq!(index(&format!("\u{feff}{}", clean.replace('\n', " \r\n"))).unwrap(), index(&clean).unwrap());
     assert_eq!(index(&clean.replace(' ', "\r")), None);
     assert_eq!(index(&format!(" {clean}")), None);
+    let comment = format!("; from {}\n>", "CCATG".repeat(9));
+    for before_header in ["\u{feff}>", &comment, &comment.replace(';', "#")] {
+        assert_eq!(index(&clean.replace('>', before_header)), index(&clean), "{before_header}");
+    }
+    assert_eq!(index(&clean.replace("\n>", ">")), None);
 }

@@ -10,12 +10,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use assay_api::DatasetContents;
-use assay_sandbox::{SampleSheet, StoredSide, UserPipeline};
+use assay_sandbox::{SampleSheet, StoredSide, UserPipeline, beside_sheet};
 
 use super::{connect::GridArgs, dataset};
 use crate::{
     InputSource, LocalFile,
-    input::{earlier::Results, expand_lists, is_result, is_url},
+    input::{earlier::Results, expand_lists, expand_lists_from, is_result, is_url},
 };
 
 /// The files that each name stands for. As paths, `s3://b/x` and `s3://b/x/` would be one name.
@@ -42,7 +42,9 @@ impl GivenInput {
     /// The sheet's files are the input, unless a dataset is.
     pub fn with_sheet(self, path: &Path) -> anyhow::Result<Self> {
         let mut sheet = SampleSheet::read(path)?;
-        let spell_out = |cell: PathBuf| Ok((cell.clone().into(), expand_lists(&[cell])?));
+        let spell_out = |cell: PathBuf| {
+            Ok((cell.clone().into(), expand_lists_from(&[cell], &|line| beside_sheet(path, line))?))
+        };
         let lists = sheet.files().into_iter().map(spell_out).collect::<anyhow::Result<_>>()?;
         let files = expand_sheet(&mut sheet, &lists)?;
         dataset::refuse_among(&files)?;
@@ -60,10 +62,13 @@ impl GivenInput {
     pub async fn inspect(&mut self, grid: &GridArgs, pipeline: Option<&Path>) -> anyhow::Result<InputSource> {
         let recut = self.look_up_datasets(grid, pipeline.is_some()).await?;
         let sides = pipeline.map(UserPipeline::results_named_in).unwrap_or_default();
+        // A sample must know its files. Any other pattern is left to the notaries.
+        let has_samples = self.sheet.is_some() || pipeline.is_some_and(UserPipeline::reads_samples);
+        let is_ours_to_list = |name: &Path| has_samples && name.to_str().is_some_and(is_bucket_pattern);
         let mut results = None;
-        if !sides.is_empty() || self.names.iter().any(|name| is_result(name) || self.is_pattern_cell(name)) {
+        if !sides.is_empty() || self.names.iter().any(|name| is_result(name) || is_ours_to_list(name)) {
             let results = results.insert(Results::new(grid.connect()?, grid.pin.grid_key()?));
-            self.expand_folders(results).await?;
+            self.expand_folders(results, is_ours_to_list).await?;
             for (name, inflate) in sides {
                 let side = results.client.describe_side(&name, inflate).await?;
                 self.sides.insert(name.into(), side);
@@ -113,15 +118,14 @@ impl GivenInput {
         Ok(recut)
     }
 
-    /// A sample must know how many files it has. Any other pattern is left to the notaries.
-    fn is_pattern_cell(&self, name: &Path) -> bool {
-        self.sheet.is_some() && name.to_str().is_some_and(is_bucket_pattern)
-    }
-
-    async fn expand_folders(&mut self, results: &mut Results) -> anyhow::Result<()> {
+    async fn expand_folders(
+        &mut self,
+        results: &mut Results,
+        is_pattern: impl Fn(&Path) -> bool,
+    ) -> anyhow::Result<()> {
         let mut expansions = Expansions::new();
         for name in &self.names {
-            let files = if self.is_pattern_cell(name) {
+            let files = if is_pattern(name) {
                 let objects = results.client.measure(&[name.display().to_string()]).await?.files;
                 objects.into_iter().map(|object| PathBuf::from(object.url)).collect()
             } else {

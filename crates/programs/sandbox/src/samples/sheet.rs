@@ -4,6 +4,7 @@ mod folders;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
     fs,
     path::{Path, PathBuf},
 };
@@ -156,9 +157,16 @@ fn column_name(given: &str) -> &str {
     known.find(|name| name.eq_ignore_ascii_case(given)).unwrap_or(given)
 }
 
-/// A sheet's paths start from its own folder.
-fn beside(sheet: &Path, file: &str) -> PathBuf {
-    if is_remote(file) { file.into() } else { sheet.with_file_name(file) }
+/// A sheet's paths start from its own folder. Only a name that begins with `@` gives one that does, which is a list's.
+pub fn beside(sheet: &Path, file: &str) -> PathBuf {
+    if let Some(list) = file.strip_prefix('@') {
+        return OsString::from_iter(["@".as_ref(), sheet.with_file_name(list).as_os_str()]).into();
+    }
+    match sheet.with_file_name(file) {
+        _ if is_remote(file) => file.into(),
+        path if path.to_string_lossy().starts_with('@') => Path::new(".").join(path),
+        path => path,
+    }
 }
 
 fn is_remote(file: &str) -> bool {

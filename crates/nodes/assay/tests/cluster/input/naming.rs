@@ -131,3 +131,28 @@ fn lists_in_lists_and_in_cells_lose_no_file_beside_a_result() {
         scene.reference("--pipeline each --samples files.csv")
     );
 }
+
+#[test]
+fn a_list_in_a_cell_and_its_names_start_from_the_sheets_folder() {
+    let scene = Scene::new(1);
+    for folder in ["study", "@study"] {
+        fs::create_dir(scene.path(folder)).unwrap();
+        scene.write(&format!("{folder}/a.fq"), &seeded::fastq(9, 4));
+        scene.write(&format!("{folder}/lanes"), "a.fq\n");
+        scene.write(&format!("{folder}/lists.csv"), "sample,file\nann,@lanes\nbo,../b.fq\n");
+        scene.write("files.csv", &format!("sample,file\nann,./{folder}/a.fq\nbo,b.fq\n"));
+        assert_eq!(
+            scene.job(&format!("--pipeline each --samples {folder}/lists.csv")).root,
+            scene.reference("--pipeline each --samples files.csv")
+        );
+    }
+}
+
+#[test]
+fn each_object_that_a_pattern_matches_is_a_sample_with_its_own_name() {
+    let scene = Scene::new(1);
+    let truth = scene.reference("--pipeline each a.fq b.fq c.fq");
+    for patterns in ["'s3://lab/a.*' 's3://lab/b.?q' s3://lab/c.fq", "'s3://lab/*.fq'"] {
+        assert_eq!(scene.job(&format!("--pipeline each {patterns}")).root, truth, "{patterns}");
+    }
+}
