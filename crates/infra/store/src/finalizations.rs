@@ -7,7 +7,7 @@
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use assay_protocol::{Fate, Finalization};
-use futures::{TryStreamExt, future::join_all};
+use futures::future::join_all;
 use object_store::{ObjectStoreExt, path::Path};
 
 use crate::{
@@ -101,7 +101,7 @@ impl Volume {
     }
 
     pub async fn finalization_names(&self, job: JobId) -> Result<Vec<Path>, Error> {
-        Ok(self.objects.list(Some(&folder(job))).map_ok(|meta| meta.location).try_collect().await?)
+        Ok(Vec::from_iter(self.paths_in(folder(job).as_ref()).await?))
     }
 
     /// Deletes the job's records, and its [marks](crate::kept_marks).

@@ -22,7 +22,7 @@ use assay_https::{Client, Postcard, only_for};
 use assay_protocol::{Member, StorageState, stamp};
 use axum::{Router, routing::post};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path as ObjectPath};
+use object_store::{ObjectStoreExt, path::Path as ObjectPath};
 use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
@@ -115,12 +115,6 @@ impl Bucket {
             }
         }
         Ok(())
-    }
-}
-
-impl Volume {
-    pub async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
-        Ok(self.objects.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await?)
     }
 }
 

@@ -46,6 +46,7 @@ mod incoming;
 mod inventory;
 mod kept_marks;
 mod key;
+mod listing;
 mod long_writes;
 mod multipart;
 mod object;

@@ -376,11 +376,6 @@ impl Volume {
         self.dir.as_ref().map(|dir| dir.join(key.path().as_ref()))
     }
 
-    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
-        let prefixes = self.objects.list_with_delimiter(None).await?.common_prefixes;
-        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
-    }
-
     pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         let mut names = self.names_alone(job, kind).await?;
         if let Some(packs) = &self.packs {

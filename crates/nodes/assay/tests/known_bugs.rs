@@ -232,3 +232,8 @@ fn a_worker_whose_folder_is_moved_stops_and_keeps_its_pause() {
 fn a_small_twin_of_the_20_tb_job_goes_on_when_waiting_reducers_have_filled_the_disks() {
     play("small-twin-of-20-tb", None);
 }
+
+#[test]
+fn a_job_whose_folder_gives_a_read_error_is_not_left_out_of_a_move() {
+    play("stat-error-erases-moved-job", None);
+}

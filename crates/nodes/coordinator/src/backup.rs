@@ -69,7 +69,7 @@ pub struct SavedLedger {
 impl SavedLedger {
     /// The ledger in `dir`, if any. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
-        if !assay_raft::holds_data(dir) {
+        if !assay_raft::holds_data(dir)? {
             return Ok(None);
         }
         Ok(assay_raft::check_copy(dir)?.map(|end| Self {
@@ -100,7 +100,7 @@ pub fn check_ledger_copy(copy: &Path) -> anyhow::Result<()> {
 /// Fails if a backup has been unpacked in `dir` by hand. A grid of format 3 may have been running on one.
 pub(crate) fn check_is_no_backup(dir: &Path) -> anyhow::Result<()> {
     ensure!(
-        !dir.join(ID_NAME).exists() || !assay_raft::is_copy(dir),
+        !dir.join(ID_NAME).try_exists()? || !assay_raft::is_copy(dir),
         "{} holds a backup that was unpacked by hand. Run `assay restore` on the backup's file",
         dir.display()
     );
@@ -108,7 +108,11 @@ pub(crate) fn check_is_no_backup(dir: &Path) -> anyhow::Result<()> {
 }
 
 fn note_restored(dir: &Path) -> io::Result<()> {
-    if dir.join(ID_NAME).exists() { fs::rename(dir.join(ID_NAME), dir.join(RESTORED_NAME)) } else { Ok(()) }
+    if dir.join(ID_NAME).try_exists()? {
+        fs::rename(dir.join(ID_NAME), dir.join(RESTORED_NAME))
+    } else {
+        Ok(())
+    }
 }
 
 /// A backup of the nodes that `roster` lists, with nothing done yet.

@@ -27,7 +27,7 @@ pub(crate) fn check(config: &Config) -> anyhow::Result<u32> {
     let dir = &config.dir;
     let checked = || {
         let found = read(dir, stamp::FILE_NAME)?;
-        let format = stamp::check(found.as_deref(), assay_raft::holds_data(dir))?;
+        let format = stamp::check(found.as_deref(), assay_raft::holds_data(dir)?)?;
         ensure!(
             config.first_format.is_none() || !stamp::is_of_release_0_3(found.as_deref()),
             "it holds the ledger of another grid: release 0.3 wrote it, and a later one created this grid. If that grid is \

@@ -276,7 +276,7 @@ fn write(
         ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
         return archive(io::stdout(), contents, bucket, watch).map(|()| None);
     }
-    ensure!(!file.exists(), "it exists, and an earlier backup must stay until this one is complete");
+    ensure!(!file.try_exists()?, "it exists, and an earlier backup must stay until this one is complete");
     let draft = tempfile::NamedTempFile::new_in(folder_of(file))?;
     archive(draft.as_file(), contents, bucket, watch)?;
     draft.as_file().sync_all()?;

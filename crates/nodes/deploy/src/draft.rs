@@ -77,7 +77,7 @@ impl Drop for Draft {
 pub fn finish(folder: &Path) -> Result<Option<ChangedHosts>> {
     let committed = folder.join(COMMITTED);
     // The list of hosts goes last, so without it nothing is left to do.
-    if !committed.join(HOSTS).exists() {
+    if !committed.join(HOSTS).try_exists()? {
         _ = fs::remove_dir(&committed);
         return Ok(None);
     }

@@ -214,7 +214,7 @@ impl Restore {
 /// Fails if a node must not start in `dir`.
 pub(crate) fn check_is_restored(dir: &Path) -> Result<()> {
     ensure!(
-        !dir.join(NOT_RESTORED).exists(),
+        !dir.join(NOT_RESTORED).try_exists().with_context(|| format!("cannot use {}", dir.display()))?,
         "{} holds a backup that was unpacked by hand, or whose restore broke off. Run `assay restore` on the backup's file",
         dir.display()
     );
@@ -224,7 +224,7 @@ pub(crate) fn check_is_restored(dir: &Path) -> Result<()> {
 /// Call it when a node starts in `dir`.
 pub(crate) fn note_start(dir: &Path) -> Result<()> {
     let mark = dir.join(NOT_STARTED);
-    if mark.exists() {
+    if mark.try_exists()? {
         fs::remove_file(&mark).with_context(|| format!("cannot delete {}", mark.display()))?;
     }
     Ok(())

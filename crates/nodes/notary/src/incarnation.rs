@@ -30,12 +30,13 @@ impl Config {
 /// Call it before the folder is [claimed](owner::claim). A new one gets an empty file, so that it may still join after a restart.
 pub(crate) fn of_folder(dir: &Path) -> io::Result<OwnIncarnation> {
     let file = dir.join(OwnIncarnation::FILE_NAME);
-    let is_new = !dir.join(owner::FILE_NAME).exists() && !dir.join("store").join(stamp::FILE_NAME).exists();
+    let is_new = !dir.join(owner::FILE_NAME).try_exists()?
+        && !dir.join("store").join(stamp::FILE_NAME).try_exists()?;
     if is_new {
         // A notary whose disk is full must still start.
         File::create_new(&file).ok();
     }
-    OwnIncarnation::of(dir, is_new || file.exists())
+    OwnIncarnation::of(dir, is_new || file.try_exists()?)
 }
 
 impl Notary {

@@ -31,7 +31,7 @@ impl Config {
         stores.retain(|dir| self.store.is_none() || !dir.ends_with(TO_DISKS));
         if self.store.is_some()
             && moves_of(&own)? <= self.store_moves.unwrap_or(0)
-            && own.join(stamp::FILE_NAME).exists()
+            && own.join(stamp::FILE_NAME).try_exists()?
             && entries(&own)?.iter().any(|entry| is_job(entry))
         {
             stores.push(own);

@@ -58,7 +58,7 @@ impl NotaryNode {
             File::create(&catching_up).ok();
         }
         let store = Arc::new(open_store(&config).await?);
-        if refilling.exists() {
+        if refilling.try_exists().with_context(unusable)? {
             store.note_refilling();
         }
         store.check_format().await.context("cannot use the store")?;
@@ -274,7 +274,7 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
         let roster = &config.roster;
         let saved_stamp =
             config.dir.join(Config::INCOMING).join("bucket").join(assay_protocol::stamp::FILE_NAME);
-        if saved_stamp.exists() {
+        if saved_stamp.try_exists()? {
             store
                 .put_back_stamp(roster.first_key(), fs::read(saved_stamp)?)
                 .await

@@ -150,7 +150,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let snapshots = self.snapshots.clone();
         match outlast_shortages(move || snapshots.undamaged()).await? {
-            None if super::snapshots::exists(self.snapshots.dir()) => {
+            None if super::snapshots::exists(self.snapshots.dir())? => {
                 self.get_snapshot_builder().await.build_snapshot().await.map(Some)
             }
             current => Ok(current),

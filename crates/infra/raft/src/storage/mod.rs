@@ -46,7 +46,7 @@ const OLD_SNAPSHOT: &str = "its snapshot is older than its log";
 pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     let mut disk = open_disk(dir, members)?;
     let failed = |source| StartError::Storage { dir: dir.into(), source };
-    if !disk.load().map_err(failed)?.is_empty() || snapshots::exists(dir) {
+    if !disk.load().map_err(failed)?.is_empty() || snapshots::exists(dir).map_err(failed)? {
         return Err(StartError::AlreadyFormatted(dir.into()));
     }
     let first = genesis(members);
@@ -56,8 +56,8 @@ pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
 }
 
 /// Whether a member has ever written to this folder.
-pub fn holds_data(dir: &Path) -> bool {
-    dir.join(LOG_NAME).exists() || snapshots::exists(dir)
+pub fn holds_data(dir: &Path) -> io::Result<bool> {
+    Ok(dir.join(LOG_NAME).try_exists()? || snapshots::exists(dir)?)
 }
 
 /// Whether this folder's log is a copy, on which no member has been active. One that cannot be read is left to the start.
@@ -120,7 +120,7 @@ pub fn mark_forked(dir: &Path) -> io::Result<()> {
 /// Copies a member's files as a crash would leave them. Its log must be [at rest](Log::at_rest).
 pub fn copy(dir: &Path, to: &Path) -> io::Result<()> {
     fs::copy(dir.join(LOG_NAME), to.join(LOG_NAME))?;
-    if snapshots::exists(dir) {
+    if snapshots::exists(dir)? {
         // A snapshot is replaced and never changed, so a second name for it is as good as a copy.
         let (snapshot, copy) = (dir.join(snapshots::NAME), to.join(snapshots::NAME));
         fs::hard_link(&snapshot, &copy).or_else(|_| fs::copy(&snapshot, &copy).map(drop))?;
@@ -172,7 +172,7 @@ impl<M: StateMachine> Storage<M> {
                 published.remember(&history);
             }
         }
-        let trust = if dir.join(FORKED_NAME).exists() {
+        let trust = if dir.join(FORKED_NAME).try_exists().map_err(failed)? {
             DiskTrust::Forked
         } else if !contents.whole {
             DiskTrust::Wiped

@@ -36,8 +36,8 @@ pub struct Snapshots {
     writable: Mutex<bool>,
 }
 
-pub fn exists(dir: &Path) -> bool {
-    dir.join(NAME).exists()
+pub fn exists(dir: &Path) -> io::Result<bool> {
+    dir.join(NAME).try_exists()
 }
 
 impl Snapshots {
