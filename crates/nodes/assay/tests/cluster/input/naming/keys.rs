@@ -199,3 +199,25 @@ fn a_sample_whose_dataset_was_deleted_is_not_counted_again_and_holds_up_no_other
     assert!(scene.run("assay job submit --samples sheet.csv").starts_with(&format!("ann\t{ann}\nbo")));
     assert_eq!(scene.job_count(), 2);
 }
+
+/// Expected to fail: journal/bugs/repeat-known-only-by-fingerprint.md.
+#[test]
+#[should_panic(expected = "this key was used for other input")]
+fn known_bug_a_key_finds_its_job_on_urls_with_other_widths() {
+    let scene = Scene::new(1);
+    let submit = "assay job submit --key march s3://lab/a.fq";
+    assert_eq!(scene.run(submit), scene.run(&format!("{submit} --mappers 2")));
+}
+
+/// Expected to fail: journal/bugs/repeat-known-only-by-fingerprint.md.
+#[test]
+#[should_panic(expected = "a second job")]
+fn known_bug_a_sample_without_checksums_is_not_counted_again_once_its_dataset_is_deleted() {
+    let scene = Scene::new(1);
+    let submit = "assay job submit --wait --no-checksums --keep-input --samples sheet.csv";
+    scene.write("sheet.csv", "sample,file\nann,a.fq\n");
+    let ann = scene.run(submit).strip_prefix("ann\t").unwrap().parse().unwrap();
+    scene.run(&format!("assay dataset delete {}", scene.cluster.status(ann).unwrap().dataset.unwrap()));
+    _ = scene.bash(submit).succeed();
+    assert_eq!(scene.job_count(), 1, "a second job");
+}
