@@ -2,6 +2,9 @@
 
 - **Found by** our own test, once, on a very busy machine.
 - **How it showed:** It counted 5.89 MB of the 6.28 that crossed its line. It stayed within 5% of its cap.
-- **Cause:** Not traced. It cannot count what peers send while it is dead, and a busy machine makes that longer.
-- **Fix:** **Open.** None has been tried.
-- **Test:** [`laptop.sh`](../../crates/nodes/assay/tests/hosts/laptop.sh), in which this one verdict is expected to fail.
+- **Cause:** Not the kills, as we had guessed. In a traced run the saved count was 86, 151 and 189 kB *ahead* at the three deaths, and still ended 295 kB short. The kernel had received 242 segments twice, about 6% of all bytes.
+  A worker counted what it read from TCP, and no read shows a repeat. They seem to be the sender's probes for late acknowledgements. Bytes that were unread when a socket closed were missed too.
+- **Fix:** On Linux, repeats are estimated from the kernel's count of segments, and a socket is counted once more when it closes. The same run then counted 5.92 MB of 5.56, of which 0.29 were the crashes' margins.
+  Transfers also wait whenever they have used up what the saved count claims, so a late write cannot lose more than what is in flight.
+- **Test:** [`laptop.sh`](../../crates/nodes/assay/tests/hosts/laptop.sh), which has its verdict back; `a_segment_that_comes_twice_counts_in_full_and_short_messages_count_little`; `nothing_passes_beyond_the_count_that_is_allowed`.
+- **Cost:** One more system call for each read. A download limit now covers repeats too. Windows and macOS still miss them.

@@ -74,6 +74,8 @@ struct ResourceUsage {
     /// The recent rate, and the highest so far, as shares of the capacity.
     utilization: f64,
     peak_utilization: f64,
+    /// Its capacity, as a share of the likely one. A link that has hardly been used has shown only a little of its own.
+    share_shown: f64,
 }
 
 impl Forecaster {
@@ -179,6 +181,7 @@ impl Forecaster {
             held_up_s: items.iter().map(|it| it.size * it.share_held_up).sum::<f64>() / capacity,
             utilization: rate / capacity,
             peak_utilization: *peak_rate / capacity,
+            share_shown: capacity / capacity.max(workload.likely_capacity(resource)),
         })
     }
 }
@@ -188,9 +191,12 @@ fn done(now: &[ResourceItem], then: &[ResourceItem]) -> f64 {
     now.iter().zip(then).map(|(now, then)| now.size * then.share_done).sum()
 }
 
+/// Work is weighed at each resource's likely capacity. Input that went out before the forecast began, during the upload or
+/// under another leader, would otherwise be valued at the pace of a few repairs, and outweigh all that is left.
 fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
-    let (done_s, left_s) =
-        usages.iter().fold((0.0, 0.0), |(done, left), it| (done + it.done_s, left + it.left_s));
+    let sum =
+        |figure: fn(&ResourceUsage) -> f64| usages.iter().map(|it| figure(it) * it.share_shown).sum::<f64>();
+    let (done_s, left_s) = (sum(|it| it.done_s), sum(|it| it.left_s));
     if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
 }
 
@@ -257,5 +263,18 @@ mod tests {
     fn a_stalled_job_keeps_its_progress_and_loses_its_eta() {
         let stalled = forecast_after(100_000, |second| (10.0 * second).min(250.0));
         assert_eq!((stalled.work_done_percent, stalled.eta_s), (25, None));
+    }
+
+    #[test]
+    fn input_that_went_out_before_the_forecast_began_does_not_make_the_job_look_done() {
+        let mut forecaster = Forecaster::default();
+        for second in 0..=10 {
+            let mut workload = ResourceNeeds::with_capacities([10.0, 0.0, 100.0, 0.0, 0.0]);
+            workload.add(Resource::WorkerUplinks, 2000.0, second as f64 / 200.0, 0.0);
+            workload.add(Resource::NotariesOutbound, 2000.0, 0.99 + second as f64 / 10_000.0, 0.0);
+            forecaster.observe(Duration::from_secs(second), workload);
+        }
+        // The input took 20 s of the notaries' link, and the uplinks have had 10 s of their 200.
+        assert_eq!(forecaster.latest().unwrap().work_done_percent, 13);
     }
 }

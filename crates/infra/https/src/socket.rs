@@ -1,5 +1,7 @@
 //! The TCP socket under a node's connection: how it is tuned, and what it counts.
 
+mod repeats;
+
 use std::{
     io,
     pin::Pin,
@@ -14,6 +16,7 @@ use tokio::{
     net::TcpStream,
 };
 
+use self::repeats::{Arrivals, Repeats};
 use crate::params::DEAD_AFTER;
 
 /// What one segment carries on an Ethernet path, and the Ethernet, IP and TCP headers around it.
@@ -43,11 +46,27 @@ pub(crate) struct CountedSocket {
     wire: Arc<WireBytes>,
     /// Bytes that waited in the kernel at the last read. They have crossed the line, so they are counted already.
     unread_bytes: usize,
+    repeats: Repeats,
 }
 
 impl CountedSocket {
     pub fn new(socket: TcpStream, wire: Arc<WireBytes>) -> Self {
-        Self { socket, wire, unread_bytes: 0 }
+        Self { socket, wire, unread_bytes: 0, repeats: Repeats::default() }
+    }
+
+    /// Counts all that has arrived since the last call, of which `read_bytes` have just been read.
+    fn count_arrivals(&mut self, read_bytes: usize) {
+        let unread_bytes = unread_bytes(&self.socket);
+        let counted_bytes = std::mem::replace(&mut self.unread_bytes, unread_bytes);
+        let repeated_bytes = Arrivals::at(&self.socket).map_or(0, |now| self.repeats.bytes_by(now));
+        let bytes = (read_bytes + unread_bytes).saturating_sub(counted_bytes) + repeated_bytes;
+        self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
+    }
+}
+
+impl Drop for CountedSocket {
+    fn drop(&mut self) {
+        self.count_arrivals(0);
     }
 }
 
@@ -66,10 +85,7 @@ impl AsyncRead for CountedSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        let unread_bytes = unread_bytes(&self.socket);
-        let counted_bytes = std::mem::replace(&mut self.unread_bytes, unread_bytes);
-        let bytes = (buffer.filled().len() - before + unread_bytes).saturating_sub(counted_bytes);
-        self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
+        self.count_arrivals(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }

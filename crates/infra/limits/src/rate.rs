@@ -265,6 +265,9 @@ impl RateLimiter {
         self.0.is_used.notify_waiters();
         while bytes > 0 {
             let quantum = bytes.min(self.quantum());
+            if let Some(wire) = &self.0.wire {
+                wire.bytes.until_allowed().await;
+            }
             if let Some(rate) = self.target_bytes_per_second() {
                 self.pay(quantum as u64, rate).await;
             }
@@ -458,5 +461,16 @@ mod tests {
         assert_eq!(seconds(send(&up, &wire, 5000, 0)).await, 0.0);
         up.set_bytes_per_second(Some(125_000));
         assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 4.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_passes_beyond_the_count_that_is_allowed() {
+        let (up, wire) = metered(LinkDirection::Up);
+        for allowed_bytes in [20_000, 40_000] {
+            wire.allow_up_to(Some(allowed_bytes));
+            let _ = tokio::time::timeout(Duration::from_secs(60), send(&up, &wire, 100, 0)).await;
+            assert_eq!(wire.sent(), allowed_bytes);
+        }
+        tokio::join!(send(&up, &wire, 100, 0), async { wire.allow_up_to(None) });
     }
 }

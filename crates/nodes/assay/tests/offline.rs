@@ -294,7 +294,22 @@ fn reconfigure_refuses_another_grid_key_and_writes_nothing() {
     assert_eq!(read("grid/grid.applied.toml"), settings);
 }
 
-/// The setting `grid_key` is the private key in one file and the public key in the other.
+#[test]
+fn the_private_key_is_not_under_the_name_that_users_ask_for_even_in_an_older_folder() {
+    let shell = Shell::new();
+    assert_eq!(shell.run("init 192.0.2.1").0, 0);
+    let read = |path| fs::read_to_string(shell.path().join(path)).unwrap();
+    let names_it = || read("grid/grid.toml").contains("\ngrid_key = ");
+    assert!(!names_it() && read("grid/client.toml").contains("\ngrid_key = "));
+
+    for file in ["grid/grid.toml", "grid/grid.applied.toml"] {
+        shell.write(file, &read(file).replace("\ngrid_key_secret = ", "\ngrid_key = "));
+    }
+    assert!(names_it());
+    assert_eq!(shell.run("rotate root-token").0, 0);
+    assert!(!names_it());
+}
+
 #[test]
 fn the_operators_files_say_which_grid_key_is_for_users() {
     let shell = Shell::new();

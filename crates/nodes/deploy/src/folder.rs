@@ -33,9 +33,9 @@ const APPLIED: &str = "grid.applied.toml";
 const CLIENT: &str = "client.toml";
 const CA: &str = "ca.crt";
 const DATA_DIR: &str = "/var/lib/assay";
-/// Opens `grid.toml`. Users ask their operator for "the grid key", and the setting of that name is its private half.
+/// Opens `grid.toml`. Users ask their operator for "the grid key", and this file has its private half.
 const SECRETS_WARNING: &str = "\
-# Everything here is SECRET. Whoever has this `grid_key`, which is the private key, can forge receipts.
+# Everything here is SECRET. Whoever has `grid_key_secret`, which is the private key, can forge receipts.
 # The grid key that users need is the public one: it is `grid_key` in client.toml.
 ";
 const ROOT_TOKEN_WARNING: &str = "\

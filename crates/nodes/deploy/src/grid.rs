@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grid {
-    /// The private key that signs receipts and capabilities.
+    /// The private key that signs receipts and capabilities. In users' settings, `grid_key` is the public one.
+    #[serde(rename = "grid_key_secret", alias = "grid_key")]
     pub grid_key: SecretKey,
     /// The operator's own access token.
     pub root_token: String,

@@ -185,7 +185,8 @@ async fn answer_status(
 }
 
 fn needs_new_key(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| cause.to_string().ends_with(assay_protocol::KEY_OF_ANOTHER_ACCOUNT))
+    let refusals = [assay_protocol::KEY_OF_ANOTHER_ACCOUNT, assay_protocol::KEY_IN_USE];
+    error.chain().any(|cause| refusals.iter().any(|it| cause.to_string().ends_with(it)))
 }
 
 /// The local date.
@@ -233,9 +234,7 @@ impl Daemon {
             let may_take_new_key = config.key.is_none() && has_new_key_for.as_ref() != Some(&invitation);
             match self.run_worker(config).await {
                 Err(error) if needs_new_key(&error) && may_take_new_key => {
-                    tracing::info!(
-                        "the invitation is for another account than before, so the worker takes a new key"
-                    );
+                    tracing::info!("{error:#}. The worker takes a new key");
                     self.folder.discard_key().context("cannot replace the worker's key")?;
                     has_new_key_for = Some(invitation);
                 }
@@ -421,6 +420,7 @@ impl Daemon {
         self.updater.follow(&status, &self.settings);
         self.usage.add(self.updater.take_downloaded_bytes(), today());
         self.save_data_count()?;
+        worker.allow_traffic_up_to(self.usage.prepaid_bytes(&self.settings).map(|it| traffic_bytes + it));
         let data_budget = self.usage.data_budget(&self.settings, today(), status.disk_bytes);
         Ok((status, data_budget))
     }

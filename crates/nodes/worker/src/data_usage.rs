@@ -3,6 +3,7 @@
 //! A count that is saved after the bytes have moved loses some at every crash, and a worker that crashed often would
 //! never reach its cap. So under a cap the file is written ahead: it claims a margin more than has been used, and is
 //! written again before that is spent. A crash then counts the margin as used, and a clean stop gives it back.
+//! If that write is late, as on a very busy PC, transfers wait for it.
 //!
 //! Bytes are counted by day, so that changing the billing day or the cap cannot reset the count.
 
@@ -122,6 +123,11 @@ impl DataUsage {
         let margin = margin_bytes(settings);
         let least_ahead = if margin == 0 { -UNCAPPED_STEP_BYTES } else { i128::from(margin / 2) };
         if self.saved_ahead_bytes >= least_ahead { Ok(()) } else { self.save(margin, today) }
+    }
+
+    /// How much more may move before the file has to be written again. `None` without a cap.
+    pub fn prepaid_bytes(&self, settings: &Settings) -> Option<u64> {
+        settings.monthly_data.0.map(|_| self.saved_ahead_bytes.try_into().unwrap_or(0))
     }
 
     /// Saves the exact count. Call it once the worker has disconnected, or just before it restarts.

@@ -239,8 +239,24 @@ impl WorkerFolder {
             StateFile::Credit => "credit.json",
             StateFile::DataUsage => "data-usage.json",
             StateFile::Junk => "junk.json",
-            StateFile::PageLink => "page-link.json",
+            StateFile::PageLink => return self.place_for_token().join("page-link.json"),
         })
+    }
+
+    /// Where the files go that have the page's token. On Windows only the user's profile is known to be private.
+    pub fn place_for_token(&self) -> PathBuf {
+        dirs::data_local_dir()
+            .filter(|_| cfg!(windows))
+            .map_or_else(|| self.0.clone(), |it| self.place_within(&it))
+    }
+
+    fn place_within(&self, profile: &Path) -> PathBuf {
+        let [folder, root] =
+            [&self.0, profile].map(|it| fs::canonicalize(it).unwrap_or_else(|_| it.to_owned()));
+        if folder.starts_with(root) {
+            return self.0.clone();
+        }
+        profile.join("assay").join("pages").join(Hash::of(folder.as_os_str().as_encoded_bytes()).to_string())
     }
 
     /// Stops computing until [`resume`](Self::resume). Tasks under way are finished first, unless `now`.
@@ -369,5 +385,15 @@ mod tests {
 
         let _refused = (folder.set_flag(FlagFile::StatusWanted), folder.change_settings(Changes::default()));
         assert_eq!((fs::read_to_string(precious).unwrap().as_str(), absent.exists()), ("kept", false));
+    }
+
+    #[test]
+    fn each_folder_outside_the_profile_has_its_own_place_for_the_token_inside_it() {
+        let [profile, open, other] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let place = |dir: &Path| WorkerFolder::new(dir).place_within(profile.path());
+        assert_eq!(place(profile.path()), profile.path());
+        assert!(place(open.path()).starts_with(profile.path()));
+        assert_eq!(place(open.path()), place(&open.path().join(".")));
+        assert_ne!(place(open.path()), place(other.path()));
     }
 }

@@ -107,7 +107,7 @@ impl Page {
 ///
 /// Every user of the PC can read a program's arguments, so the browser is given a private file that leads to the link.
 pub fn open_in_browser(folder: &WorkerFolder, link: &str) -> io::Result<()> {
-    let file = folder.path().join("open-page.html");
+    let file = folder.place_for_token().join("open-page.html");
     let html = format!(
         "<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={link}\"><a href=\"{link}\">Open the page</a>\n"
     );

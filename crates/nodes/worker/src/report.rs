@@ -89,6 +89,19 @@ impl StatusReport {
             status,
         }
     }
+
+    /// Why the last try to reach the grid failed. It is often a library's text, so the summary leaves it out.
+    pub fn last_try(&self) -> Option<&str> {
+        let is_trying = self.state == WorkerState::Running && self.status.incompatible.is_none();
+        self.status.offline.as_deref().filter(|_| is_trying)
+    }
+
+    /// Whether another invitation is what it lacks. None lifts a suspension, or mends the PC. A coordinator gives its
+    /// reason only as text.
+    pub fn wants_invitation(&self) -> bool {
+        let blames_invitation = self.status.offline.as_ref().is_some_and(|why| why.contains("invitation"));
+        self.state == WorkerState::NeedsInvitation || self.state == WorkerState::Blocked && blames_invitation
+    }
 }
 
 /// The status of a worker that is not connected, for this reason.
@@ -103,7 +116,7 @@ fn summarize(state: WorkerState, settings: &Settings, month: &Month, status: &Ru
         (WorkerState::Running, Some(why)) if status.incompatible.is_some() => {
             format!("Waiting, because {why}")
         }
-        (WorkerState::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
+        (WorkerState::Running, Some(_)) => "Trying to reach the grid".into(),
         (WorkerState::Running, None)
             if status.attempts.is_empty() && status.disk_bytes >= settings.disk.0 =>
         {
@@ -154,6 +167,9 @@ impl fmt::Display for StatusReport {
             _ => "",
         };
         writeln!(f, "state    {}{advice}", self.summary)?;
+        if let Some(why) = self.last_try() {
+            writeln!(f, "last try {why}")?;
+        }
         self.jobs.iter().try_for_each(|job| write!(f, "{job}"))?;
         if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
             writeln!(

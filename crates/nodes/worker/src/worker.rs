@@ -209,6 +209,11 @@ impl Worker {
         RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
+    /// Makes its transfers wait once all its traffic has reached this count.
+    pub(crate) fn allow_traffic_up_to(&self, bytes: Option<u64>) {
+        self.wire.allow_up_to(bytes);
+    }
+
     /// What strangers have sent since this was last called.
     pub(crate) fn take_junk_bytes(&self) -> i64 {
         self.endpoint.take_junk_bytes()

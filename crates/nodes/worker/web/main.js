@@ -55,7 +55,8 @@ function show(status) {
   showIf("welcome", isNew);
   showIf("first-choices", isNew);
   showIf("later-choices", !isNew);
-  showIf("join", isNew || status.state === "blocked" || wantsNewCode);
+  showIf("join", status.wants_invitation || wantsNewCode);
+  showIf("code-is-no-cure", status.state === "blocked" && !status.wants_invitation);
   showIf("change-code", byId("join").hidden);
   showIf("now", !isNew);
   showIf("figures", !isNew);
@@ -85,6 +86,7 @@ function showActivity(status) {
   showIf("pause", status.id && !["paused", "leaving"].includes(state));
   showIf("resume", state === "paused");
   showIf("pause-now", state === "paused" && jobs.length > 0);
+  say("last-try", status.last_try ? `Last try: ${status.last_try}` : "");
   say("update", capitalized(status.update ?? ""));
   byId("jobs").replaceChildren(...jobs.map(describeJob));
   const totals = `${count(status.finished, "task")} done since it connected. Job data takes ${size(status.disk_bytes)} of your disk.`;

@@ -68,3 +68,14 @@ fn points_go_by_the_fuel_that_was_used_and_no_account_can_raise_them_alone() {
     }
     assert_eq!(points_for(&[GREEDY, GREEDY]), 60_000);
 }
+
+/// Expected to fail: only those who ran a stage say what it used.
+#[test]
+#[should_panic(expected = "they have set their own pay")]
+fn most_of_a_stages_accounts_together_cannot_set_its_pay() {
+    assert_eq!(
+        points_for(&[Some(u64::MAX), Some(u64::MAX), Some(7_000)]),
+        7_000,
+        "they have set their own pay"
+    );
+}

@@ -103,6 +103,9 @@ fn a_stranger_signs_up_in_a_browser_is_approved_after_a_restart_and_reaches_the_
     );
     let download = "https://example.org/latest/assay-worker-x86_64-windows.exe";
     assert_eq!(page, json!(["<b>Tidewater</b>", "AdaSea Otters", download, 390]));
+    let credited =
+        "return (await until(() => figures.textContent.match(/tasks? (credited|verified)(\\d+)/))).slice(1);";
+    assert_eq!(browser(&api[2], credited), json!(["credited", ada.tasks.to_string()]));
 }
 
 /// Other systems have only one loopback address.

@@ -70,3 +70,48 @@ fn revoking_a_token_ends_its_transfers_and_on_request_its_jobs() {
     );
     assert!(block_on(root.quotas()).unwrap().iter().all(|usage| usage.uploads.is_empty()));
 }
+
+/// Expected to fail: a holder checks a capability by itself, and hears of no suspension.
+#[test]
+#[should_panic(expected = "its capability still opens the notary")]
+fn a_suspended_worker_can_fetch_no_more() {
+    use assay_commitment::{Hash, SecretKey};
+    use assay_https::encode_frame;
+
+    let mut cluster = cluster("--workers 0 --coordinators 1 --notaries 1");
+    let pc = crate::volunteer::Pc::join(&cluster, "ann", "worker run --keep-running");
+    cluster.await_workers(1).unwrap();
+    let seed: Hash = std::fs::read_to_string(pc.dir.join("key")).unwrap().trim().parse().unwrap();
+    let (worker, notary) = (SecretKey::from_bytes(seed.0), cluster.roster().notaries[0].peer.clone());
+    let settings = assay_coordinator::Config::read(&cluster.dir().join("config/coordinator-0.toml")).unwrap();
+    let (job, attempt) = (JobId(1), assay_protocol::AttemptId(1));
+    let order = assay_protocol::Prefetch { job, attempt, names: Vec::new(), holders: Vec::new() };
+    let capability = order.capability(worker.id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let is_admitted = |signer: &SecretKey| {
+        let body = [encode_frame(&signer.sign(capability.clone())), encode_frame(&order.names)].concat();
+        let request = axum::http::Request::post("/v1/pieces").body(body.into()).unwrap();
+        block_on(async {
+            assay_https::Client::new(&worker, Default::default()).send(&notary, request).await.is_ok()
+        })
+    };
+    assert!(is_admitted(&settings.grid_key) && !is_admitted(&worker));
+
+    cluster.command(["account", "suspend", "ann"]).succeed().unwrap();
+    pc.await_state("blocked");
+    assert!(!is_admitted(&settings.grid_key), "its capability still opens the notary");
+}
+
+/// Expected to fail: a quota counts what is stored, and not the room that jobs claim for their results.
+#[test]
+#[should_panic(expected = "the claims together are over the quota")]
+fn a_submitter_cannot_claim_more_room_than_their_quota() {
+    let (cluster, reads) = (cluster("--workers 0 --coordinators 1 --notaries 1"), Reads::new("20K", 1));
+    let token = block_on(cluster.client().create_token("ada", Scope::Submit)).unwrap().token;
+    cluster.command(["quota", "set", "ada", "--bytes", "10MB"]).succeed().unwrap();
+    let is_accepted = |key| {
+        let mut submit = cluster.command(["job", "submit", "--result-size", "6MB", "--key", key]);
+        submit.arg(&reads.file).env("ASSAY_TOKEN", &token).succeed().is_ok()
+    };
+    assert!(is_accepted("first"));
+    assert!(!is_accepted("second"), "the claims together are over the quota");
+}

@@ -322,3 +322,18 @@ fn a_running_worker_hides_its_address_when_it_is_told_to() {
     pc.tell("set --relay-only").unwrap();
     await_hidden(1);
 }
+
+#[test]
+fn two_pcs_with_copies_of_one_folder_both_work_and_one_says_why_it_has_a_new_key() {
+    let cluster = cluster("--notaries 1 --workers 0");
+    let first = Pc::join(&cluster, "ann", "worker run");
+    await_cores(&cluster, 1);
+    let copy = cluster.dir().join("copy");
+    fs::create_dir(&copy).unwrap();
+    for file in ["key", "invitation"] {
+        fs::copy(first.dir.join(file), copy.join(file)).unwrap();
+    }
+    let second = Pc::start(copy, "worker run");
+    await_cores(&cluster, 2);
+    assert!([first, second].iter().any(|pc| pc.log().contains("another PC is using this worker's key")));
+}

@@ -129,7 +129,7 @@ fn a_refused_worker_says_why_on_its_page_and_takes_a_new_code() {
     let pc =
         Pc::start(cluster.dir().join("ann"), &format!("worker run --keep-running --invitation {expired}"));
     let script = format!(
-        "await says('the invitation has expired');
+        "await says('the invitation has expired'), await says('Invitation code');
          type(code, '{}'), document.querySelector('#join button').click();
          await says('waiting for work');",
         good.trim()
@@ -257,4 +257,30 @@ fn a_double_click_joins_once_and_a_pc_that_lends_no_disk_is_told_why_it_has_no_w
         invitation.trim()
     );
     assert_eq!(drive(&link(&pc), &joins), 1);
+}
+
+#[test]
+fn a_suspended_workers_page_asks_for_no_code_and_says_that_none_would_help() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let pc = Pc::join(&cluster, "ann", "worker run --keep-running");
+    cluster.await_workers(1).unwrap();
+    cluster.command(["account", "suspend", "ann"]).succeed().unwrap();
+    let script = "await says('has suspended the account');
+         const isOffered = !document.getElementById('join').hidden;
+         if (!isOffered) document.getElementById('change-code').click(), await says('will not help');
+         return isOffered;";
+    assert_eq!(drive(&link(&pc), script), false);
+}
+
+#[test]
+fn while_the_grid_is_down_the_headline_is_plain_and_the_error_is_below_it_as_in_the_status() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let pc = Pc::join(&cluster, "ann", "worker run --keep-running");
+    cluster.await_workers(1).unwrap();
+    cluster.kill("coordinator-0");
+    let script = "await says('Trying to reach');
+         return [summary.textContent, document.body.innerText.includes('Last try: ')];";
+    assert_eq!(drive(&link(&pc), script), json!(["Trying to reach the grid", true]));
+    let status = pc.tell("status").unwrap();
+    assert!(status.contains("Trying to reach the grid\nlast try "), "{status}");
 }

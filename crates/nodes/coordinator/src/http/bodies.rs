@@ -1,19 +1,21 @@
 //! One budget for the bodies of all requests that are under way, and another for those of the replies.
 //!
 //! A route bounds each body, but a sender has many connections. So bytes are counted as they come, for each submitter and in
-//! all, until their request has been answered. A body is dropped when it falls silent, or its token is revoked.
-//! A reply that is built whole, such as a list of accounts, is counted until its last byte is sent, or its token is revoked.
+//! all, until their request has been answered. A body is dropped when it falls silent or only drips, or its token is revoked.
+//! A reply that is built whole, such as a list of accounts, is counted until its last byte is sent. It too is dropped if it only
+//! drips, or its token is revoked.
 
 use std::{
     collections::HashMap,
     convert::Infallible,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use assay_api::{Cause, Problem};
 use assay_liveness::LEASE;
 use axum::{
-    body::{Body, Bytes, HttpBody, to_bytes},
+    body::{Body, BodyDataStream, Bytes, HttpBody, to_bytes},
     extract::{Request, State},
     http::{HeaderMap, header::CONTENT_LENGTH},
     middleware::Next,
@@ -22,7 +24,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use tokio::{
     sync::{mpsc, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use super::{SUBMISSION_BYTES_MAX, auth};
@@ -36,6 +38,30 @@ const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
 /// What a submitter may hold whatever the others do: a submission of 40,000 parts. Only the operator can add submitters.
 const ASSURED_BYTES: usize = 16 << 20;
 const REPLY_CHUNK_BYTES: usize = 64 << 10;
+/// A transfer must move this much in this time, which is 2 kbit/s. A socket's buffer can hide a slow reader's progress for minutes.
+const STEP_BYTES: usize = REPLY_CHUNK_BYTES;
+const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Tells a slow transfer from one that moves a byte now and then, only to keep its memory.
+struct Pace {
+    step_began: Instant,
+    step_bytes: usize,
+}
+
+impl Pace {
+    fn new() -> Self {
+        Self { step_began: Instant::now(), step_bytes: 0 }
+    }
+
+    /// Counts more bytes, and returns whether the transfer may go on.
+    fn keeps_up(&mut self, bytes: usize) -> bool {
+        self.step_bytes += bytes;
+        if self.step_bytes >= STEP_BYTES {
+            *self = Self::new();
+        }
+        self.step_began.elapsed() < STEP_TIMEOUT
+    }
+}
 
 /// The bytes that each submitter's requests hold.
 #[derive(Clone, Default)]
@@ -113,22 +139,26 @@ pub(super) async fn limit(
         return next.run(request).await;
     }
     let (share, (head, body)) = (Arc::new(Mutex::new(Share::of(budget))), request.into_parts());
-    let reading = (body.into_data_stream(), share.clone(), shared, head.headers.clone());
-    let counted = stream::try_unfold(reading, async |(mut body, share, shared, headers)| {
-        let verdict = match timeout(LEASE, body.next()).await {
-            Ok(None) => return Ok(None),
-            Ok(Some(Ok(bytes))) => {
-                share.lock().unwrap().count(bytes.len(), &shared, &headers).map(|()| bytes)
-            }
-            Ok(Some(Err(error))) => Err(Cause::Invalid.because(error)),
-            Err(_) => Err(Cause::Unavailable.because("the rest of the request did not come")),
-        };
+    let reading = (body.into_data_stream(), share.clone(), shared, head.headers.clone(), Pace::new());
+    let counted = stream::try_unfold(reading, async |(mut body, share, shared, headers, mut pace)| {
+        let Some(bytes) = next_in_time(&mut body, &mut pace).await else { return Ok(None) };
+        let verdict = bytes
+            .and_then(|bytes| share.lock().unwrap().count(bytes.len(), &shared, &headers).map(|()| bytes));
         let bytes = verdict.inspect_err(|problem| share.lock().unwrap().problem = Some(problem.clone()))?;
-        Ok::<_, Problem>(Some((bytes, (body, share, shared, headers))))
+        Ok::<_, Problem>(Some((bytes, (body, share, shared, headers, pace))))
     });
     let response = next.run(Request::from_parts(head, Body::from_stream(counted))).await;
     let problem = share.lock().unwrap().problem.take();
     problem.map_or(response, IntoResponse::into_response)
+}
+
+async fn next_in_time(body: &mut BodyDataStream, pace: &mut Pace) -> Option<Result<Bytes, Problem>> {
+    match timeout(LEASE, body.next()).await {
+        Ok(None) => None,
+        Ok(Some(Ok(bytes))) if pace.keeps_up(bytes.len()) => Some(Ok(bytes)),
+        Ok(Some(Err(error))) => Some(Err(Cause::Invalid.because(error))),
+        _ => Some(Err(Cause::Unavailable.because("the rest of the request did not come"))),
+    }
 }
 
 /// Only what a token reads is counted. The public's replies, and those to commands, do not grow with the ledger.
@@ -180,10 +210,15 @@ fn send_until_revoked(
     let (sender, mut chunks) = mpsc::channel(1);
     tokio::spawn(async move {
         let (in_use, mut unsent) = (watch::Sender::new(()), bytes.chunks(REPLY_CHUNK_BYTES).peekable());
-        while unsent.peek().is_some() && check_token().is_ok() {
+        let (mut pace, mut sent_bytes) = (Pace::new(), 0);
+        while unsent.peek().is_some()
+            && check_token().is_ok()
+            && pace.keeps_up(std::mem::take(&mut sent_bytes))
+        {
             match timeout(TOKEN_CHECK_PERIOD, sender.reserve()).await {
                 Ok(Ok(room)) => {
                     let bytes = unsent.next().unwrap_or_default().to_vec();
+                    sent_bytes = bytes.len();
                     room.send(Bytes::from_owner(Chunk { bytes, _in_use: in_use.subscribe() }))
                 }
                 Ok(Err(_has_hung_up)) => break,
@@ -221,5 +256,33 @@ mod tests {
         let full_size = 36_000 * 400;
         assert!(has_room(full_size, ALL_BYTES_MAX + full_size));
         assert!(!has_room(2 * full_size, ALL_BYTES_MAX + 2 * full_size));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_may_come_over_a_slow_line_but_may_not_drip() {
+        for (bytes_per_second, is_whole) in [(1000, true), (1, false)] {
+            let chunks = stream::iter(0..3600).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                Ok::<_, Infallible>(vec![0_u8; bytes_per_second])
+            });
+            let (mut body, mut pace) = (Body::from_stream(chunks).into_data_stream(), Pace::new());
+            let end = loop {
+                match next_in_time(&mut body, &mut pace).await {
+                    Some(Ok(_)) => {}
+                    end => break end,
+                }
+            };
+            assert_eq!(end.is_none(), is_whole);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_may_be_read_slowly_but_is_dropped_if_it_hardly_moves() {
+        for (pause, is_whole) in [(STEP_TIMEOUT / 2, true), (STEP_TIMEOUT * 2, false)] {
+            let bytes = vec![0; 10 * REPLY_CHUNK_BYTES];
+            let body = send_until_revoked(bytes.into(), Share::of(BodyBudget::default()), || Ok(()));
+            let chunks = body.into_data_stream().then(|_| tokio::time::sleep(pause)).count().await;
+            assert_eq!(chunks == 10, is_whole);
+        }
     }
 }

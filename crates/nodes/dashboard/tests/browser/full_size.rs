@@ -13,7 +13,7 @@ const ACCOUNTS: u32 = 25_000;
 pub const NOW: u64 = 1_800_000_000;
 
 pub fn ledger() -> Ledger {
-    let mut grid = Grid(Ledger::default());
+    let mut grid = Grid(Ledger::default(), JOB);
     for number in 0..ACCOUNTS {
         let account = if number == 0 { LIAR.into() } else { format!("volunteer-{number}") };
         let invitation = Hash::of(&number.to_le_bytes());
@@ -33,6 +33,25 @@ pub fn ledger() -> Ledger {
     grid.apply(Command::Finding { job: JOB, task: lie, finding, at: NOW });
     let answer = grid.answer(&honest, TaskId::new(1, 310), Some((0..197).collect()));
     grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
+    grid.0
+}
+
+/// A worker has an output in [`JOB`] when it is convicted of a lie in another job.
+pub fn ledger_with_a_lie_elsewhere() -> Ledger {
+    let (mut grid, other, task) = (Grid(Ledger::default(), JOB), JobId(2), TaskId::new(0, 0));
+    let [liar, notary] = [0_u32, 1].map(|number| {
+        let (invitation, account) = (Hash::of(&number.to_le_bytes()), format!("volunteer-{number}"));
+        grid.apply(Command::Admin(Admin::Invite { invitation, account, expires: None }));
+        grid.enroll(number)
+    });
+    for job in [JOB, other] {
+        grid.1 = job;
+        grid.submit();
+        grid.apply(Command::Answer { answer: grid.answer(&liar, task, None), kind: AttemptKind::Produce });
+    }
+    let answer = grid.answer(&notary, task, Some(vec![0]));
+    let finding = Finding::Ran { answer, blame: None, rejection: None };
+    grid.apply(Command::Finding { job: other, task, finding, at: NOW });
     grid.0
 }
 
@@ -67,7 +86,8 @@ fn pipeline() -> Pipeline {
     }
 }
 
-struct Grid(Ledger);
+/// A ledger, and the job that the commands are for.
+struct Grid(Ledger, JobId);
 
 /// The ledger keeps signatures and does not check them, so these are blank.
 struct Worker(assay_commitment::NodeId);
@@ -92,11 +112,11 @@ impl Grid {
     }
 
     fn submit(&mut self) {
-        let (key, fingerprint, draft) = ("key".into(), Hash::of(b""), pipeline().into());
+        let (key, fingerprint, draft) = (self.1.to_string(), Hash::of(b""), pipeline().into());
         self.apply(Command::Open(Box::new(Upload {
             expected_bytes: 0,
             sources: Vec::new(),
-            job: JOB,
+            job: self.1,
             key,
             fingerprint,
             draft,
@@ -105,7 +125,7 @@ impl Grid {
         })));
         self.apply(Command::Submit(Box::new(Submission {
             program_files: Vec::new(),
-            job: JOB,
+            job: self.1,
             pipeline: pipeline(),
             parts: vec![PieceRef::of(b"reads"); 2000],
             inputs: vec![],
@@ -117,7 +137,7 @@ impl Grid {
 
     /// A task's first output, or else one that differs from that in the `changed` pieces.
     fn answer(&self, worker: &Worker, task: TaskId, changed: Option<Vec<u32>>) -> Box<Answer> {
-        let job = self.0.job(JOB).unwrap();
+        let job = self.0.job(self.1).unwrap();
         let (pieces, first) = (job.pipeline.pieces(task), PieceTable(vec![PieceRef::of(b"first")]));
         let attempt = AttemptId(changed.is_some().into());
         let root = if changed.is_some() { Root(Hash::of(b"second")) } else { first.root() };
@@ -126,12 +146,12 @@ impl Grid {
             ..=INLINE_PIECES_MAX => TableLocation::Inline(first),
             _ => TableLocation::Stored(
                 worker
-                    .sign(TableAck { job: JOB, root, pieces, bytes: 3 << 30, witness_bytes: 0, changed })
+                    .sign(TableAck { job: self.1, root, pieces, bytes: 3 << 30, witness_bytes: 0, changed })
                     .into(),
             ),
         };
         let (program, manifest) = (job.pipeline.program.digest(), job.manifest(task).unwrap());
-        let commitment = worker.sign(Commitment { job: JOB, task, attempt, program, manifest, root });
+        let commitment = worker.sign(Commitment { job: self.1, task, attempt, program, manifest, root });
         Box::new(Answer { commitment, table })
     }
 }

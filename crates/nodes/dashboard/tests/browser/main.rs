@@ -180,3 +180,16 @@ async fn a_wrong_token_gets_the_prompt_and_the_reason() {
     assert!(page.contains(r#"<form id="sign-in" class="card">"#) && page.contains("no such token"), "{page}");
     assert!(page.contains(r#"<div id="dashboard" hidden="">"#));
 }
+
+#[tokio::test]
+async fn a_job_does_not_count_a_wrong_result_that_was_caught_in_another() {
+    let (ledger, mut timelines) = (full_size::ledger_with_a_lie_elsewhere(), Timelines::default());
+    timelines.record(&ledger, &BTreeMap::new(), NOW);
+    let job = ledger.job(JOB).unwrap();
+    let view = serde_json::to_value(JobView::of(&ledger, job, None, timelines.of(JOB))).unwrap();
+    assert!(view.to_string().contains("volunteer-0"), "the conviction did not touch this job: {view}");
+    let overview = serde_json::to_value(Overview::of(&ledger, &BTreeMap::new())).unwrap();
+    let url = serve(overview, view, timelines.of(JOB).profile(job, NOW, Default::default())).await;
+    let page = browse(&format!("{url}/dashboard#token=secret&job={JOB}"), &[]).await;
+    assert!(page.contains("<b>0</b><span>wrong results caught"), "{page}");
+}

@@ -33,6 +33,8 @@ type ErrorResponse = (StatusCode, String);
 struct PageStatus {
     #[serde(flatten)]
     report: StatusReport,
+    last_try: Option<String>,
+    wants_invitation: bool,
     starts_at_login: bool,
     pc_cores: usize,
 }
@@ -79,6 +81,8 @@ async fn status(State(api): State<PageApi>) -> Json<PageStatus> {
     report.settings = api.folder.saved_settings().ok().flatten().unwrap_or(report.settings);
     api.info.refresh_in_background(&report);
     Json(PageStatus {
+        last_try: report.last_try().map(str::to_owned),
+        wants_invitation: report.wants_invitation(),
         report: api.info.complete(report),
         starts_at_login: autostart::is_enabled(&api.folder),
         pc_cores: available_parallelism().map_or(1, usize::from),

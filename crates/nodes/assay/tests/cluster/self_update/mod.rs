@@ -167,6 +167,23 @@ fn a_worker_that_is_too_old_waits_until_its_owner_allows_the_update_and_then_wor
 }
 
 #[test]
+fn the_pages_uninstall_button_deletes_the_update_that_the_worker_runs() {
+    let world = World::new();
+    world.publish_genuine(NEEDED);
+    let mut pc = world.pc("--keep-running --allow-updates yes --download unlimited");
+    assert_eq!(pc.outcome(), Ok(()));
+    assert_eq!(pc.downloads(), [format!("assay-{NEEDED}")]);
+
+    let link: String = serde_json::from_slice(&fs::read(pc.dir.join("page-link.json")).unwrap()).unwrap();
+    let script = format!(
+        "await says('Version {NEEDED}'); confirm = () => true; uninstall.click(); await says('is uninstalled');"
+    );
+    crate::worker_page::drive(&link, &script);
+    assert!(pc.process.wait().success() && !pc.dir.join("shelf").exists(), "{}", pc.log());
+    assert!(!pc.dir.join("updates").exists(), "{:?}", pc.downloads());
+}
+
+#[test]
 fn a_release_that_no_trusted_key_has_signed_is_refused() {
     let (world, forged) = (World::new(), "not signed by a key that this program trusts");
     let (site, program) = (&world.site, world.program(NEEDED, &["intruder"]));
