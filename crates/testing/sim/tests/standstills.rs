@@ -80,6 +80,23 @@ fn a_job_ends_within_minutes_however_many_pcs_stop_moving_pieces() {
     }
 }
 
+/// To the leader, that looks as if each notary were behind a firewall.
+#[test]
+fn a_job_ends_although_no_pc_can_call_any_notary() {
+    for notaries in [1, 3] {
+        let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(200), ..Timing::default() });
+        (0..notaries).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+        (0..4).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+        let job = grid.submit(tidewater_job(2e8, 16, 16, 16));
+        assert!(grid.run_until(MINUTE, |grid| grid.job(job).counts(1).committed >= 2));
+        grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, Behaviour::MovesNoPieces));
+        (0..notaries).for_each(|notary| grid.send_report(notary, Report::Called(false)));
+        assert!(grid.run_until(MINUTE, |grid| grid.activity().cut_off_notaries.len() == notaries));
+        let course = follow(&mut grid, job, |_| {});
+        assert!(course.took < 10 * MINUTE && course.longest_pause < 4 * MINUTE, "{notaries}: {course:?}");
+    }
+}
+
 #[test]
 fn a_standstill_outlasts_leaders_that_each_last_less_than_the_patience() {
     for term_s in [15, 45] {
@@ -193,17 +210,31 @@ fn two_silent_workers_of_twelve_cost_seconds_on_disks_of_any_size() {
     }
 }
 
+/// A job of 500 reducers, on three workers of which one withholds.
+fn withheld_in_passes(seed: u64, notaries: usize, cores: u32, disk_bytes: u64) -> Course {
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(200), ..Timing::default() });
+    (0..notaries).for_each(|_| _ = grid.add_notary(MachineModel { cores: 3, ..MachineModel::NOTARY }));
+    let machine = MachineModel { disk_bytes, cores, ..MachineModel::HOME };
+    for behaviour in [Behaviour::Honest, Behaviour::Honest, Behaviour::Withholds] {
+        grid.add_worker(machine, behaviour);
+    }
+    let job = grid.submit(tidewater_job(1.2e7, 24, 500, 500).sealed_jointly());
+    follow(&mut grid, job, |_| {})
+}
+
 #[test]
 fn a_withholder_among_three_never_stops_a_job_of_many_reducers_in_passes() {
     for seed in 0..8 {
-        let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(200), ..Timing::default() });
-        grid.add_notary(MachineModel { cores: 3, ..MachineModel::NOTARY });
-        let machine = MachineModel { disk_bytes: 2_400_000 + seed * 150_000, cores: 1, ..MachineModel::HOME };
-        for behaviour in [Behaviour::Honest, Behaviour::Honest, Behaviour::Withholds] {
-            grid.add_worker(machine, behaviour);
-        }
-        let job = grid.submit(tidewater_job(1.2e7, 24, 500, 500).sealed_jointly());
-        let course = follow(&mut grid, job, |_| {});
-        assert!(course.longest_pause < 2 * MINUTE, "seed {seed}: {course:?}");
+        let course = withheld_in_passes(seed, 1, 1, 2_400_000 + seed * 150_000);
+        assert!(course.longest_pause < MINUTE / 3 && course.alarms == 0, "seed {seed}: {course:?}");
+    }
+}
+
+/// The reducers that wait for its mappers run late, and fill the disks on which those would be made again.
+#[test]
+fn nor_does_it_on_disks_that_late_reducers_fill() {
+    for (seed, notaries, disk_bytes) in [(100, 1, 1_500_000), (160, 1, 1_506_000), (102, 3, 1_580_000)] {
+        let course = withheld_in_passes(seed, notaries, 1, disk_bytes);
+        assert!(course.longest_pause < MINUTE / 3 && course.alarms == 0, "seed {seed}: {course:?}");
     }
 }

@@ -51,6 +51,11 @@ fn a_calm_job_on_uneven_lines_regenerates_little() {
 #[test]
 fn liars_and_churn_do_not_hold_up_a_job() {
     assert_at_most(1.75, &on_every_seed(&Profile::pilot()), RunReport::time_vs_floor);
+    assert_at_most(
+        1.75,
+        &run_all([9, 15, 29].map(|seed| (Profile::pilot(), seed))),
+        RunReport::time_vs_floor,
+    );
 }
 
 /// These seeds were not among those that the forecast was developed on.

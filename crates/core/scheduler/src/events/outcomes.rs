@@ -95,6 +95,11 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
 
 /// Adds a finished run to what is known of its stage's times and sizes.
 fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
+    let AttemptState { task, kind, .. } = state.attempts[&id];
+    if job.feeds_a_shuffle(task.stage) && kind.runs_kernel() && kind != AttemptKind::Audit {
+        let pieces = state.attempts[&id].large_pieces.clone();
+        state.stage_mut(job.id, task.stage).large_pieces.insert(task.index, pieces);
+    }
     let attempt = &state.attempts[&id];
     // A notary may be much faster than any PC, so its time is taken only for want of another.
     let is_typical =

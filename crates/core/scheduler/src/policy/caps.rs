@@ -71,11 +71,29 @@ fn shared_bytes(state: &State, job: &Job, readers: &[(TaskId, u64)]) -> u64 {
     let read = if job.feeds_a_shuffle(stage) && usual_bytes(state, job, stage).is_some() {
         let pieces =
             sum(readers.iter().map(|&(task, times)| times * estimate::size_factor(state, job, task)));
-        whole.div_ceil(job.pipeline.consumers(producers[0]).len() as u64).saturating_mul(pieces)
+        let even = whole.div_ceil(job.pipeline.consumers(producers[0]).len() as u64).saturating_mul(pieces);
+        sum(producers.iter().map(|&mapper| uneven_bytes(state, job, mapper, readers)).chain([even]))
     } else {
-        whole.saturating_mul(readers.iter().fold(0, |most, &(_, times)| times.max(most)))
+        whole.saturating_mul(most_runs(readers))
     };
     read.saturating_add(requests.saturating_mul(DIAL_BYTES))
+}
+
+/// What these reducers read of one mapper's large pieces. Estimates believe only what most mappers say, but sorted input gives each
+/// mapper other large pieces. A lie lets a few reducers read no more than that mapper's output.
+fn uneven_bytes(state: &State, job: &Job, mapper: TaskId, readers: &[(TaskId, u64)]) -> u64 {
+    let (bytes, reducers) = (believed_bytes(state, job, mapper), job.pipeline.consumers(mapper).len() as u64);
+    let Some(large) = state.stage(job.id, mapper.stage).large_pieces.get(&mapper.index) else {
+        return bytes.saturating_mul(most_runs(readers));
+    };
+    sum(large.iter().filter_map(|piece| {
+        let (_, runs) = readers[readers.binary_search_by_key(&piece.index, |it| it.0.index).ok()?];
+        Some(bytes.div_ceil(reducers).saturating_mul(piece.times.into()).min(bytes).saturating_mul(runs))
+    }))
+}
+
+fn most_runs(readers: &[(TaskId, u64)]) -> u64 {
+    readers.iter().fold(0, |most, &(_, times)| times.max(most))
 }
 
 /// An output's size, unless that is one worker's word, and far beyond what enough others have made in its stage.

@@ -62,11 +62,19 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
         other.job == job.id
             && other.id < failed.id
             && !other.is_late
+            && !may_await(job, other, failed.task)
             && !other.kind.is_background(&job.pipeline, other.task)
             && needs::can_fetch(state, job, other.task, other.kind)
     };
     // Nobody waits for an upload's early work, so it is not worth the notaries' time.
     job.is_open() || awaits_others || runner.attempts.iter().any(|id| may_finish(&state.attempts[id]))
+}
+
+/// Whether an attempt is a reducer that is still fetching, and so may be waiting for this very mapper.
+pub(crate) fn may_await(job: &Job, attempt: &AttemptState, mapper: TaskId) -> bool {
+    attempt.job == job.id
+        && job.pipeline.shuffled_from(attempt.task.stage) == Some(mapper.stage)
+        && attempt.fetched.is_none()
 }
 
 /// Whether a worker that has yet to fail at this attempt's task has room for it. Its size is an estimate, which is believed

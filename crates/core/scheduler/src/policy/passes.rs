@@ -11,7 +11,7 @@ use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
 use assay_protocol::{AttemptKind, PieceRange};
 
-use super::{estimate, standing};
+use super::{estimate, eviction, standing};
 use crate::{
     params::{
         AMPLE_ROOM_FACTOR, DISK_OVER_MEDIAN_MAX, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
@@ -198,12 +198,8 @@ pub(crate) fn halved_for(state: &State, job: &Job, failed: &AttemptState) -> Opt
 pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> bool {
     let pieces_bytes =
         |worker: &RunnerState| divisible_stages(job).map(|it| worker.held_bytes_of(job.id, it)).max();
-    // A reducer that is still fetching may wait for this very mapper, and each worker's oldest never gives its room back.
-    let may_await_it = |other: &&AttemptState| {
-        other.job == job.id
-            && job.pipeline.shuffled_from(other.task.stage) == Some(failed.task.stage)
-            && other.fetched.is_none()
-    };
+    // Of the reducers that wait for a mapper, each worker's oldest never gives its room back.
+    let may_await_it = |other: &&AttemptState| eviction::may_await(job, other, failed.task);
     let may_fit = |worker: &RunnerState| {
         let waiting = worker.attempts.iter().map(|id| &state.attempts[id]).find(may_await_it).into_iter();
         let staying_bytes = waiting.map(|it| it.cost.disk).chain(pieces_bytes(worker));

@@ -77,7 +77,8 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         kind,
         pool,
         is_routine,
-        ignores_slots: is_crowded_out(state, job, task, pool, share),
+        ignores_slots: is_crowded_out(state, job, task, pool, share)
+            || is_pass_at_rest(state, job, task, pool),
         cost: inflow::cost(state, job, task, kind),
         kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
         shares,
@@ -89,7 +90,8 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
     let is_rival = state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind);
     // A pass fills every disk, and the late attempt has the very room that its rival would wait for.
     let needs_room_now = is_rival && state.jobs[&job.id].has_passes();
-    if here.len() == 0 || here.any(|it| search.may_take(it) && (!needs_room_now || search.has_disk(it))) {
+    let has_room = |it: &RunnerState| search.has_disk(it) && !standing::is_clogged(state, it, pool);
+    if here.len() == 0 || here.any(|it| search.may_take(it) && (!needs_room_now || has_room(it))) {
         Placement::Wait
     } else if is_rival {
         Placement::Escalate
@@ -124,6 +126,13 @@ fn is_crowded_out(state: &State, job: &Job, task: TaskId, pool: SlotPool, share:
     let ahead = share.ahead.iter().map(|id| (id, &state.jobs[id]));
     let ahead = ahead.filter(|&it| !(passes_collectors && is_collecting(it)));
     ahead.map(|(_, it)| it.running[pool as usize] as usize).sum::<usize>() < shared.div_ceil(share.one_in)
+}
+
+/// Whether none of a pass's mappers is under way. The slots may all be taken by sampled audits, which have no deadline, and wait for a
+/// withholder's outputs that only this pass can replace.
+fn is_pass_at_rest(state: &State, job: &Job, task: TaskId, pool: SlotPool) -> bool {
+    let stage = state.stage(job.id, task.stage);
+    pool != SlotPool::Notary && stage.pass.is_partial() && stage.making == 0
 }
 
 /// Whether a job's reducers wait for outputs that nobody holds. That may last for days: for the rest of an upload, for room on a
@@ -268,8 +277,9 @@ impl<'a> PlacementSearch<'a> {
 
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
-        // Repairs do not wait for that, unless passes keep every disk full.
-        let is_urgent = !self.is_routine && !state.jobs[&job.id].has_passes();
+        // Repairs do not wait for that, unless passes keep every disk full. Nor does the notaries' work: the workers' attempts
+        // may be waiting for a withholder that only a notary's read would show.
+        let is_urgent = pool == SlotPool::Notary || !self.is_routine && !state.jobs[&job.id].has_passes();
         let is_stalled = state.stage(job.id, task.stage).making == 0 || is_urgent;
         let is_last_resort = || {
             state

@@ -3,7 +3,13 @@
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
-use crate::state::{AttemptState, RunnerState, State};
+use crate::state::{AttemptState, RunnerState, SlotPool, State};
+
+/// Whether late attempts fill all of a runner's slots. They may wait for a withholder, and then never give them back.
+pub(crate) fn is_clogged(state: &State, runner: &RunnerState, pool: SlotPool) -> bool {
+    let attempts = runner.attempts.iter().map(|id| &state.attempts[id]);
+    attempts.filter(|it| it.is_late && it.pool == pool).count() >= runner.slots(pool) as usize
+}
 
 /// Whether a job in passes does without this worker, if it can. One that finishes nothing always has the emptiest disk, and each
 /// pass would wait for it. Once its probation is over, or an outage has excused it, it gets one task with which to show that it works.

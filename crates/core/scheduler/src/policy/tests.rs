@@ -5,6 +5,7 @@
 
 mod audits;
 mod backstop;
+mod caps;
 mod claims;
 mod eviction;
 mod idle_fleet;

@@ -13,7 +13,7 @@ use assay_protocol::AttemptId;
 
 use crate::{
     params::MOVING_RATE_MIN,
-    policy::{estimate, redo::outputs},
+    policy::{estimate, reach, redo::outputs},
     state::{AttemptState, SlotPool, State, WatchedRead},
 };
 
@@ -76,7 +76,9 @@ pub(super) fn look(state: &mut State, job: &Job, elapsed: Duration, too_long: Du
             continue;
         }
         seen.starved.push(attempt.id);
-        if state.fleet.get(attempt.runner).is_some_and(|notary| !notary.is_cut_off()) {
+        // A notary that no worker can call may be at fault itself. But if they can call no other, their outputs are of no use either way.
+        let is_witness = |notary| !reach::is_passed_over(state, job, attempt.task, notary);
+        if state.fleet.get(attempt.runner).is_some_and(is_witness) {
             let owing = reading.lacking().flat_map(|index| accounts_with(reading.stage, index));
             seen.withholders.extend(owing.filter(|account| arrivals.unpaid[account] >= too_long));
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duratio
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, AttemptKind, Source};
+use assay_protocol::{AttemptId, AttemptKind, LargePiece, Source};
 
 use super::{
     Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Passing, Place, Principal, SlotPool,
@@ -132,6 +132,8 @@ pub(crate) struct StageState {
     pub forwarded_bytes: RecentMedian<u64>,
     /// If it reads across a shuffle, those of its tasks that are large.
     pub skew: Skew,
+    /// If it feeds a shuffle, the large pieces of each output that this leader has seen made, by its worker's word.
+    pub large_pieces: BTreeMap<u32, Vec<LargePiece>>,
     pub demand: Demand,
     pub read_order: ReadOrder,
     /// If it writes or reads a shuffle: how many of its outputs each worker has been given to make.

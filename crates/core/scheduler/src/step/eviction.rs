@@ -64,7 +64,9 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
             count_refusal(state, job.id, runner, cost.disk);
         }
         (FullDisk::Outgrown, _) if is_making => {
-            state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
+            let soft = state.task_mut(job.id, task);
+            // Its back-off was for the workers' disks.
+            (soft.runs_on, soft.retries) = (RunsOn::NotaryForWantOfRoom, 0);
             state.job_mut(job.id).tasks_left_to_notaries += 1;
         }
         _ => {}

@@ -1,6 +1,7 @@
 //! Shuffles that are larger than all the workers' disks together.
 
 use assay_protocol::PieceRange;
+use assay_scheduler::Standstill;
 
 use super::*;
 
@@ -252,7 +253,11 @@ fn time_of_unforeseen_mappers(percent: u64, refusers: usize) -> Duration {
     }
     let closed = grid.now();
     grid.acknowledge(job);
-    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    wait(&mut grid, |grid| {
+        assert_eq!(Standstill::of(grid.ledger(), job), None, "it took the rule of progress");
+        grid.job(job).counts(1).committed > 0
+    });
+    println!("{percent}%: {:?}, and {} full disks", grid.now() - closed, grid.totals().full_disks);
     grid.now() - closed
 }
 
@@ -309,4 +314,44 @@ fn the_passes_of_successive_shuffles_do_not_multiply() {
     wait(&mut grid, |grid| grid.job(job).ending.is_some() || grid.assigned().len() > 20 * 6 * 24);
     println!("{} {:?} {:?}", grid.assigned().len(), grid.now(), grid.job(job).progress);
     assert!(grid.is_right(job), "{:?}", grid.job(job).progress);
+}
+
+/// A known bug: see `journal/bugs/adopted-mapper-of-an-earlier-pass.md`.
+#[test]
+#[should_panic(expected = "its honest worker is on probation")]
+fn a_mapper_that_a_new_leader_adopts_from_an_earlier_pass_costs_seconds_and_no_probation() {
+    let mut grid = fleet(50);
+    let job = grid.submit(model());
+    let last =
+        |grid: &Sim| attempts(grid, job, 0, AttemptKind::Restore).into_iter().find(|it| it.task.index == 79);
+    wait(&mut grid, |grid| last(grid).is_some());
+    let (old, its_pass) = (last(&grid).unwrap(), pass(&grid, job).unwrap());
+    let is_running = |grid: &Sim| grid.assignments().any(|it| (it.task, it.kept) == (old.task, its_pass));
+    assert!(is_running(&grid));
+    grid.suspend(old.who, MINUTE);
+    while pass(&grid, job).is_some_and(|it| it.start < its_pass.end) {
+        grid.suspend(old.who, MINUTE / 60);
+        grid.step();
+    }
+    grid.run_for(MINUTE / 200);
+    assert!(is_running(&grid));
+    grid.fail_over();
+    let holds_it = |grid: &Sim| {
+        grid.inventory(old.who).holding.iter().any(|it| (it.task, it.kept) == (old.task, its_pass))
+    };
+    assert!(grid.run_until(MINUTE, holds_it));
+    let (began, mut blamed) = (grid.now(), 0);
+    wait(&mut grid, |grid| {
+        blamed = grid.activity().on_probation.max(blamed);
+        grid.job(job).ending.is_some()
+    });
+    let again = attempts(&grid, job, 0, AttemptKind::Restore)
+        .into_iter()
+        .find(|it| it.task == old.task && it.at >= began);
+    assert!(
+        grid.is_right(job)
+            && grid.totals().rescues == 0
+            && again.is_some_and(|it| it.at < began + MINUTE / 3)
+    );
+    assert_eq!(blamed, 0, "its honest worker is on probation");
 }

@@ -196,18 +196,24 @@ fn probation_ends() {
 #[test]
 fn a_lost_output_does_not_wait_for_a_slot_behind_first_tries() {
     for (leave, patience) in DEPARTURES {
-        let mut grid = grid_of(3, MachineModel { cores: 1, ..MachineModel::HOME });
-        let job = grid.submit(job(1e10, 3, 3));
-        let redoing = time_of_first_mapper(&mut grid, job);
-        wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
-        let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
-        (long.stages[0].run_cpu_s, long.stages[1].edge) = (1e6, Edge::FanIn);
-        grid.submit(long);
-        grid.step();
-        let holder = producer(&mut grid, job, FIRST_MAPPER);
-        leave(&mut grid, holder, true);
-        assert!(grid.run_until(patience(redoing) + Duration::from_secs(5), |grid| {
-            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
-        }));
+        let [without, with] = [false, true].map(|is_fleet_full| {
+            let mut grid = grid_of(3, MachineModel { cores: 1, ..MachineModel::HOME });
+            let job = grid.submit(job(1e10, 3, 3));
+            let redoing = time_of_first_mapper(&mut grid, job);
+            wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
+            let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
+            (long.stages[0].run_cpu_s, long.stages[1].edge) = (1e6, Edge::FanIn);
+            if is_fleet_full {
+                grid.submit(long);
+            }
+            grid.step();
+            let holder = producer(&mut grid, job, FIRST_MAPPER);
+            leave(&mut grid, holder, true);
+            assert!(grid.run_until(patience(redoing) + Duration::from_secs(5), |grid| {
+                !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+            }));
+            grid.now()
+        });
+        assert!(with <= without, "{with:?}, and not {without:?}");
     }
 }

@@ -42,8 +42,8 @@ fn no_job_needs_udp_and_each_output_leaves_its_worker_once() {
     let mut grid = grid_of(20, behind(Reach::None));
     let job = run(&mut grid, job(4e9, 60, 20));
     assert!(share_passed(&grid, job) < 1.0 && grid.totals().bytes_between_workers == 0);
-    // Summarizing is the notaries' own task. A holder with a mapper more than the others may be found slow.
-    assert!(grid.job(job).progress.notary_runs == 1 && grid.job(job).progress.regenerated <= 1);
+    // Summarizing is the notaries' own task.
+    assert_eq!((grid.job(job).progress.notary_runs, grid.job(job).progress.regenerated), (1, 0));
 }
 
 #[test]
@@ -73,6 +73,26 @@ fn an_auditor_that_cannot_reach_its_inputs_gets_them_from_a_notary() {
     let by_the_cut_off = audits.iter().filter(|it| cut_off.contains(&it.who)).count();
     assert!((12..30).contains(&by_the_cut_off), "{by_the_cut_off}");
     assert_eq!((audits.len(), grid.job(job).progress.notary_runs), (40, 0));
+}
+
+#[test]
+fn a_sampled_audit_of_a_sealed_reducer_has_only_its_own_input_passed_through() {
+    let mut grid = grid_of(400, behind(Reach::Punchable));
+    let cut_off = add(&mut grid, 200, behind(Reach::None));
+    grid.run_for(MINUTE);
+    let job = run(&mut grid, job(1e9, 20, 20).with_audit_rate(1.0));
+    let read_bytes = [
+        (0, grid.job(job).input.bytes),
+        (1, grid.job(job).counts(0).bytes),
+        (2, grid.job(job).counts(1).bytes),
+    ]
+    .map(|(stage, bytes)| {
+        let audits = attempts(&grid, job, stage, AttemptKind::Audit);
+        audits.iter().filter(|it| cut_off.contains(&it.who)).count() as u64 * bytes / 20
+    });
+    let passed = grid.totals().bytes_forwarded;
+    assert!((1..=read_bytes.iter().sum()).contains(&passed), "{passed} for {read_bytes:?}");
+    assert_eq!(grid.job(job).progress.notary_runs, 1);
 }
 
 /// The first table is sealed while most of the shuffle is yet to be sent, as it is where every PC can be dialled.
@@ -109,7 +129,8 @@ fn an_inflated_output_does_not_pass_through_a_notary_beyond_its_cap() {
     grid.step();
     let job = run(&mut grid, job(1e9, 22, 20));
     assert!(mappers_given_to(&grid, job, &[liar]) > 0);
-    assert!(share_passed(&grid, job) < 0.3, "{}", share_passed(&grid, job));
+    // So much is believed of any output, and as much again is the least margin. The lie is of 60 GB.
+    assert!(grid.totals().bytes_forwarded <= 2 * (64 << 20), "{}", grid.totals().bytes_forwarded);
 }
 
 #[test]
@@ -153,6 +174,27 @@ fn a_reducer_whose_worker_loses_udp_has_only_its_own_pieces_passed_through() {
 }
 
 #[test]
+fn a_reducer_whose_dials_fail_before_its_worker_knows_why_has_only_its_own_pieces_passed_through() {
+    let mut grid = grid_of(32, behind(Reach::Punchable));
+    let job = grid.submit(job(4e9, 96, 32));
+    let cut_off = producer(&mut grid, job, FIRST_REDUCER);
+    grid.set_machine(cut_off, behind(Reach::None));
+    grid.set_behaviour(cut_off, Behaviour::FeignsOpenNat);
+    finish(&mut grid, job);
+    assert!((0.01..2.0 / 32.0).contains(&share_passed(&grid, job)), "{}", share_passed(&grid, job));
+}
+
+#[test]
+fn a_reducer_that_says_it_gets_nothing_has_nothing_passed_through() {
+    let mut grid = grid_of(32, behind(Reach::Punchable));
+    let job = grid.submit(job(4e9, 96, 32));
+    let liar = producer(&mut grid, job, FIRST_REDUCER);
+    grid.set_behaviour(liar, Behaviour::ClaimsMissing);
+    finish(&mut grid, job);
+    assert_eq!(grid.totals().bytes_forwarded, 0);
+}
+
+#[test]
 fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
     for (workers, sharing) in [(6, 6), (40, 30)] {
         let mut grid = grid_of(workers, behind(Reach::Punchable));
@@ -165,12 +207,16 @@ fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
 
 #[test]
 fn nothing_passes_for_an_account_beyond_its_cap_and_the_job_still_ends() {
-    const WORKERS: u32 = 20;
-    let mut grid = grid_of(WORKERS as usize - 1, behind(Reach::Punchable));
+    assert_cap_holds(20, job(4e9, 60, 20));
+    assert_cap_holds(64, job(8e9, 128, 64));
+}
+
+fn assert_cap_holds(workers: u32, model: JobModel) {
+    let mut grid = grid_of(workers as usize - 1, behind(Reach::Punchable));
     let greedy = add(&mut grid, 1, behind(Reach::None))[0];
-    let job = grid.submit(job(4e9, 3 * WORKERS, WORKERS));
+    let job = grid.submit(model);
     wait(&mut grid, |grid| grid.totals().bytes_forwarded > 0);
-    let cap = 16 * grid.job(job).input.bytes / u64::from(WORKERS);
+    let cap = 16 * grid.job(job).input.bytes / u64::from(workers);
     let mut passed_after_another = |other_bytes| {
         let passed = Passed { job, worker: grid.id_of(greedy), sent_bytes: 0, other_bytes };
         grid.send_report(0, Report::Passed(vec![passed]));

@@ -75,23 +75,29 @@ fn a_withholder_is_not_covered_by_an_outage_that_has_ended() {
 #[test]
 fn a_strangers_claim_to_hold_an_output_does_not_put_off_its_restoration() {
     for (leave, patience) in DEPARTURES {
-        let mut grid = grid(10);
-        let job = grid.submit(job(1e10, 4, 4));
-        let holder = producer(&mut grid, job, FIRST_MAPPER);
-        let redoing = time_of_first_mapper(&mut grid, job);
-        wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
-        let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
-        let holding = vec![Holding {
-            job,
-            task: FIRST_MAPPER,
-            root: grid.job(job).task(FIRST_MAPPER).root().unwrap(),
-            kept: Default::default(),
-        }];
-        grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
-        leave(&mut grid, holder, true);
-        assert!(grid.run_until(patience(redoing) + Duration::from_secs(3), |grid| {
-            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
-        }));
+        let [without, with] = [false, true].map(|claims| {
+            let mut grid = grid(10);
+            let job = grid.submit(job(1e10, 4, 4));
+            let holder = producer(&mut grid, job, FIRST_MAPPER);
+            let redoing = time_of_first_mapper(&mut grid, job);
+            wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
+            let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
+            let holding = vec![Holding {
+                job,
+                task: FIRST_MAPPER,
+                root: grid.job(job).task(FIRST_MAPPER).root().unwrap(),
+                kept: Default::default(),
+            }];
+            if claims {
+                grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
+            }
+            leave(&mut grid, holder, true);
+            assert!(grid.run_until(patience(redoing) + Duration::from_secs(3), |grid| {
+                !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+            }));
+            grid.now()
+        });
+        assert!(with <= without, "{with:?}, and not {without:?}");
     }
 }
 

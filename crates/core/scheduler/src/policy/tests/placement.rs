@@ -1,5 +1,7 @@
 //! Who gets a task when the obvious choice is late, full, or has failed at it.
 
+use assay_protocol::PieceRange;
+
 use super::*;
 use crate::{
     params::SCANNED_MAX,
@@ -7,7 +9,7 @@ use crate::{
         placement::{self, Placement},
         shuffle,
     },
-    state::{Apportionment, SlotPool},
+    state::{Apportionment, Queued, SlotPool},
 };
 
 /// Only workers 0 and 1 are here.
@@ -177,4 +179,46 @@ fn a_task_that_seems_to_fit_nowhere_does_not_go_to_a_stallers_empty_disk() {
     fixture.change(0, |worker| (worker.disk_bytes, worker.is_stalling) = (2 * MB, true));
     fixture.change(1, |worker| worker.disk_bytes = MB);
     assert_eq!(place(&mut fixture, AttemptKind::Produce), Placement::Assign(node(1)));
+}
+
+/// Only worker 0 is here, and the job is in passes.
+fn one_worker_in_passes() -> Fixture {
+    let mut fixture = Fixture::sealed(64);
+    (1..8).for_each(|worker| fixture.state.fleet.remove(node(worker)));
+    fixture.stage(MAPPER).pass.reducers = PieceRange { start: 0, end: 48 };
+    fixture
+}
+
+fn choose(fixture: &Fixture, pool: SlotPool, queued: Queued) -> Placement {
+    placement::choose(&fixture.state, &fixture.job, pool, queued, placement::Share::NONE)
+}
+
+#[test]
+fn the_only_notary_is_tried_again_although_workers_are_still_at_the_stage() {
+    let mut fixture = one_worker_in_passes();
+    fixture.begin(0, TaskId::new(1, 1), AttemptKind::Produce);
+    fixture.state.avoid(JOB, REDUCER, node(NOTARY));
+    let run = Queued::urgent(REDUCER, AttemptKind::Adjudicate);
+    assert_eq!(choose(&fixture, SlotPool::Notary, run), Placement::Assign(node(NOTARY)));
+}
+
+#[test]
+fn in_passes_a_rival_does_not_wait_for_the_slots_of_late_attempts() {
+    let mut fixture = one_worker_in_passes();
+    fixture.add_runner(1, Some(AccountId(1)));
+    for index in 0..48 {
+        let id = fixture.begin(u8::from(index > 0), TaskId::new(1, index), AttemptKind::Produce);
+        fixture.state.mark_late(id);
+    }
+    let rival = Queued::urgent(REDUCER, AttemptKind::Produce);
+    assert_eq!(choose(&fixture, SlotPool::Wide, rival), Placement::Escalate);
+}
+
+#[test]
+fn one_mapper_of_a_pass_runs_although_audits_have_all_the_slots() {
+    let mut fixture = one_worker_in_passes();
+    (0..4).for_each(|index| _ = fixture.begin(0, TaskId::new(2, index), AttemptKind::Audit));
+    assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Assign(node(0)));
+    fixture.begin(0, TaskId::new(0, 1), AttemptKind::Produce);
+    assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Wait);
 }

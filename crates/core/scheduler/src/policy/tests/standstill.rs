@@ -135,3 +135,19 @@ fn the_pass_is_halved_only_if_the_notaries_have_no_room_either() {
         assert_eq!(fixture.stage(MAPPER).pass.reducers, pass);
     }
 }
+
+/// A known bug: see `journal/bugs/readers-put-off-the-first-step.md`.
+#[test]
+#[should_panic(expected = "their word has put off the first step")]
+fn readers_that_say_that_bytes_reach_them_hide_no_standstill() {
+    let mut fixture = Fixture::sealed(8);
+    let alarmed_at = (0..9 * PATIENCE_S).find(|_| {
+        fixture.state.throughput.job_mut(JOB).flowing_at = fixture.state.now;
+        added_in(&mut fixture, 1);
+        is_alarmed(&fixture)
+    });
+    assert!(
+        alarmed_at.expect("the delay has a limit") < 2 * PATIENCE_S,
+        "their word has put off the first step"
+    );
+}
