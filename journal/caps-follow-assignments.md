@@ -7,7 +7,7 @@
 
 ## The rule
 - **A reader** may have four times what its attempts read, and a margin. Sizes are looked up when the cap is checked, since reducers start before their mappers end.
-- **A size is doubted only on evidence:** five accounts have shown the stage's median, and one worker alone claims 16 times that, and over 64 MiB. Where the leader cannot know which piece is large, a reader may have the whole output.
+- **A size is doubted only on evidence:** five accounts have shown the stage's median, and one worker alone claims 16 times that, and over 64 MiB. [Each mapper says](bugs/one-large-piece-stops-its-reader.md) which of its pieces are large. Where the leader cannot know, a reader may have the whole output.
 - **A holder has no cap** unless it holds a doubted output. It sends only what readers ask for, and they pay. So a greedy reader can no longer get its partners stopped.
 - **A notary's stop lasts 30 s,** and is renewed by the next report. The leader starts an account's count afresh after ten minutes. A new leader stops nobody while inventories are due.
 

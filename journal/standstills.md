@@ -60,7 +60,7 @@ Kernels of an hour, and an upload that pauses for ten minutes at a time, raise n
 The last row is the rule's cost. Where no worker finishes anything within the patience, **the notaries may run most of a job,** a few tasks at a time.
 
 ## Wrong guesses
-- **That a notary's help is harmless.** It is served first, so it takes a narrow uplink from an honest reader who was nearly done. The first step now waits up to eight times as long while a quorum of readers report bytes. That is the one place where workers' word counts.
+- **That a notary's help is harmless.** It is served first, so it takes a narrow uplink from an honest reader who was nearly done. The first step now waits up to eight times as long while a quorum of readers report bytes. That is [the one place](bugs/readers-put-off-the-first-step.md) where workers' word counts.
 - **That a read which gets nothing has a bad holder.** It may be queued behind another notary's read. On slow lines that had 331 mappers made again, against 26. An account is now left out only if it serves no notary at all.
 - **That the credible size of an output would do for counting its bytes.** [It was an estimate, and evicted honest PCs.](bugs/standstill-evicts-honest-sender.md)
 - **That every new output is movement.** With the third cause, the policies gave notaries one mapper after another for 20 minutes, and no alarm came.
@@ -71,7 +71,7 @@ We switched off the first four, one at a time, for the stories about disks and f
 
 | Without | What followed |
 |---|---|
-| The rule for a worker whose slots are all late | No seed changed. **Deleted.** |
+| The rule for a worker whose slots are all late | No seed changed, so we deleted it. [A withholder needed it](bugs/withheld-seals-stop-job-in-passes.md), and it is back for rivals. |
 | `may_fit_later` | A shuffle that fits was cut into passes. |
 | Giving a rival that finds no room to a notary | One seed waited for an alarm or the backstop. |
 | Waiting for the room of a job's own older attempts | The same, and two silent workers cost more than their test allows. |
@@ -94,6 +94,6 @@ The planted bugs' script was not run again, so the rule may hide one of them fro
 
 ## What is left
 A job that only crawls raises no alarm. With five PCs of eight firewalled, a simulated job in passes took 610 s, and 840 s after other changes to the scheduler. Its new test first allowed ten minutes, and now allows that one case 15.
-An independent check once firewalled *all* of four real PCs, and nothing moved in 240 s. The only notary probably counted as cut off, and such a one has no holder left out.
+An independent check found [a stall with every PC firewalled](bugs/every-pc-is-firewalled.md), which is mended.
 It also saw false alarms with 14 jobs on two lines of 0.1 Mbit/s, and with a side input that was slow to download. A kernel that declares an hour of fuel has a patience of three hours.
 Which accounts are left out, and how often the patience has doubled, is lost with the leader.

@@ -257,7 +257,6 @@ fn time_of_unforeseen_mappers(percent: u64, refusers: usize) -> Duration {
         assert_eq!(Standstill::of(grid.ledger(), job), None, "it took the rule of progress");
         grid.job(job).counts(1).committed > 0
     });
-    println!("{percent}%: {:?}, and {} full disks", grid.now() - closed, grid.totals().full_disks);
     grid.now() - closed
 }
 
@@ -273,7 +272,7 @@ fn waiting_reducers_give_their_room_to_mappers_that_nobody_expected() {
 #[test]
 fn they_do_so_although_a_few_disks_seem_to_have_room() {
     let times = [69, 72, 75, 84].map(|percent| time_of_unforeseen_mappers(percent, 2));
-    assert!(times.iter().all(|&time| time < 2 * MINUTE), "{times:?}");
+    assert!(times.iter().all(|&time| time < MINUTE * 3 / 2), "{times:?}");
 }
 
 /// The pieces alone would fit, and leave room for one reducer in the whole fleet. Nobody believes one reader against a withholder.
