@@ -15,7 +15,7 @@
 | Floods from 20 to 768 addresses keep others out. | No fix is possible here | A server cannot tell many strangers from one with many addresses before their handshakes. Service returns with the flood's end. |
 | Any token reads every job. Imports' hosts and paths are public. `/metrics` is open on its host. A convicted worker fetches for 15 minutes more. | No bug | No secrecy is promised: every volunteer sees input. Old receipts with a query cannot change, and cannot be published. |
 | A mistyped name finds another job, for reading. Accounts' names can be look-alikes. | No bug | The reply names the job. Whatever changes a job takes its owner's name for it, or eight digits. |
-| A hostile account spends its partners' caps for passing pieces through. | Open, not serious | A notary cannot tell which end is at fault. It costs time. |
+| A hostile account spends its partners' caps for passing pieces through. | [Mended](caps-follow-assignments.md) | Only the reader pays. |
 | Most of a stage's accounts can set its credit. | No bug | That is far above the hostile share that the grid assumes, and no result depends on credit. |
 
 ## A receipt's file names, sums and parents are the submitter's word

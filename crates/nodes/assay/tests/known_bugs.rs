@@ -237,3 +237,8 @@ fn a_small_twin_of_the_20_tb_job_goes_on_when_waiting_reducers_have_filled_the_d
 fn a_job_whose_folder_gives_a_read_error_is_not_left_out_of_a_move() {
     play("stat-error-erases-moved-job", None);
 }
+
+#[test]
+fn a_job_whose_pcs_are_all_firewalled_says_that_it_stands_still_and_ends() {
+    play("every-pc-is-firewalled", None);
+}

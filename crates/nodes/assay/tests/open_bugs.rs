@@ -59,11 +59,6 @@ fn say(line: &str) {
 }
 
 #[test]
-fn withheld_seals_stop_job_in_passes() {
-    expect_failure("withheld-seals-stop-job-in-passes", "no task has run");
-}
-
-#[test]
 fn restore_publishes_again() {
     expect_failure("restore-publishes-again", "a stranger gets");
 }
