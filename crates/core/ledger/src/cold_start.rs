@@ -51,7 +51,7 @@ impl Ledger {
         (term > self.cold_start_term()).then_some(Command::ColdStart { term })
     }
 
-    fn cold_start_term(&self) -> u64 {
+    pub(crate) fn cold_start_term(&self) -> u64 {
         match self.cold_starts.latest {
             Latest::None => 0,
             Latest::Unconfirmed { term, .. }

@@ -217,6 +217,8 @@ pub enum Command {
         /// What they take of its disk.
         bytes: u64,
     },
+    /// Tells a ledger that has gone back what a coordinator has listed of an account or a result.
+    Recall(crate::Barrable, crate::Standing),
 }
 
 impl Command {

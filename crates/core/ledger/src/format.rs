@@ -82,6 +82,7 @@ pub(crate) struct AddedIn6 {
     pub copied_inputs: CopiedInputs,
     /// See [`Ledger::may_have_older_reader`].
     pub older_readers: OrdSet<JobId>,
+    pub standings: crate::standing::Standings,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

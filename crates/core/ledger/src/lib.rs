@@ -41,6 +41,7 @@ mod room;
 mod rotation;
 mod sign_up;
 mod sources;
+mod standing;
 mod task;
 mod work;
 
@@ -76,6 +77,7 @@ pub use room::{DiskFacts, Room, RoomWait, StoreMeasure, Waiter, scratch_bytes};
 pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
+pub use standing::{Barrable, Standing};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
@@ -146,7 +148,8 @@ impl Ledger {
 
     fn carry_out(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
         match command {
-            Command::Admin(admin) => self.members.apply(admin, changes),
+            Command::Admin(admin) => self.administer(admin, changes),
+            Command::Recall(subject, listed) => self.recall(subject, listed, changes),
             Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
             Command::Open(upload) => self.carry_out(Command::Begin(upload, Terms::default()), changes),
             Command::Begin(upload, terms) => self.open(*upload, terms).unwrap_or_else(Outcome::Refused),

@@ -22,7 +22,7 @@ pub struct Account {
     pub name: String,
     /// Whether its workers are refused, after a conviction or on the operator's order.
     pub suspended: bool,
-    last_conviction: Option<usize>,
+    pub(crate) last_conviction: Option<usize>,
     /// How many workers have ever enrolled in it.
     pub workers: u32,
     /// How many of its runs gave an output that went into a finalized result.

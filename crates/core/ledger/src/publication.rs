@@ -8,7 +8,7 @@ use std::sync::Arc;
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Outcome, Phase, Refusal, UnixTime};
+use crate::{Barrable, Job, Ledger, Outcome, Phase, Refusal, UnixTime};
 
 /// What a result's public page says about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Publication {
 impl Ledger {
     /// The job, if anybody may see its result.
     pub fn published(&self, id: JobId) -> Option<(&Job, &Publication)> {
-        let job = self.job(id)?;
+        let job = self.job(id).filter(|_| !self.is_barred_by_list(&Barrable::Result(id)))?;
         Some((job, job.publication.as_deref()?))
     }
 
@@ -41,8 +41,14 @@ impl Ledger {
             return Outcome::Refused(Refusal::SecretInReceipt);
         }
         let first_at = job.publication.as_ref().map(|earlier| earlier.at);
+        let is_published = new.is_some();
         Arc::make_mut(job).publication =
             new.map(|new| Arc::new(Publication { at: first_at.unwrap_or(new.at), ..new }));
+        if is_published {
+            self.note_admission(Barrable::Result(id));
+        } else if first_at.is_some() {
+            self.note_unpublished(id);
+        }
         Outcome::Done
     }
 }

@@ -12,6 +12,8 @@ use hyper::HeaderMap;
 
 pub(crate) const HEADER: &str = "assay-incarnation";
 const DRAFT_NAME: &str = "INCARNATION.draft";
+/// A folder with no name is of the first incarnation, so the loss of one file must not leave it without.
+const SPARE_NAME: &str = "INCARNATION.spare";
 
 /// The incarnation of one folder. An empty folder has none until it joins one, and it never changes after that. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -54,9 +56,10 @@ impl OwnIncarnation {
         self.name.get_or_init(Incarnation::first);
     }
 
-    /// The name in this folder's file, unless that is missing, empty or damaged.
+    /// The name in this folder's file, or if that is missing, in its spare. One that is empty or damaged has none.
     pub fn read(dir: &Path) -> io::Result<Option<Incarnation>> {
-        let bytes = match fs::read(dir.join(Self::FILE_NAME)) {
+        let name = if dir.join(Self::FILE_NAME).try_exists()? { Self::FILE_NAME } else { SPARE_NAME };
+        let bytes = match fs::read(dir.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => bytes?,
         };
@@ -72,12 +75,14 @@ impl OwnIncarnation {
             && !String::from_utf8_lossy(&fs::read(file)?).contains(&Incarnation::first().to_string()))
     }
 
-    /// Replaces this folder's file.
+    /// Replaces this folder's file, and its spare.
     pub fn write(dir: &Path, name: &Incarnation) -> io::Result<()> {
-        let mut draft = File::create(dir.join(DRAFT_NAME))?;
-        draft.write_all(format!("{name}\n{name}\n").as_bytes())?;
-        draft.sync_all()?;
-        fs::rename(dir.join(DRAFT_NAME), dir.join(Self::FILE_NAME))?;
+        for file in [Self::FILE_NAME, SPARE_NAME] {
+            let mut draft = File::create(dir.join(DRAFT_NAME))?;
+            draft.write_all(format!("{name}\n{name}\n").as_bytes())?;
+            draft.sync_all()?;
+            fs::rename(dir.join(DRAFT_NAME), dir.join(file))?;
+        }
         // Windows cannot open a folder, and journals names by itself.
         if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
     }

@@ -3,9 +3,10 @@
 //! Each coordinator keeps a list of the revoked tokens and invitations, and of the suspended accounts, beside its ledger. No backup
 //! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
+//! From format 6 on it has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::Path,
     sync::{
@@ -17,7 +18,7 @@ use std::{
 use anyhow::Context;
 use assay_api::{Cause, Problem};
 use assay_commitment::Hash;
-use assay_ledger::{Admin, Command, Ledger};
+use assay_ledger::{Admin, Barrable, Command, Ledger, Standing};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
@@ -49,6 +50,9 @@ struct List {
     tokens: BTreeSet<Hash>,
     invitations: BTreeSet<Hash>,
     accounts: BTreeSet<String>,
+    /// The latest of each. JSON has no map with such keys.
+    #[serde(default)]
+    standings: BTreeSet<(Barrable, Standing)>,
 }
 
 impl List {
@@ -60,6 +64,9 @@ impl List {
         self.tokens.extend(other.tokens);
         self.invitations.extend(other.invitations);
         self.accounts.extend(other.accounts);
+        self.standings.extend(other.standings);
+        // Of equal keys the map keeps the last, which is the latest.
+        self.standings = BTreeMap::from_iter(self.standings).into_iter().collect();
         self
     }
 
@@ -67,6 +74,10 @@ impl List {
     fn updated_by(&self, ledger: &Ledger) -> Self {
         let mut kept = self.clone();
         kept.accounts.retain(|name| ledger.members().find(name).is_none());
+        if ledger.format() < 6 {
+            // It counts no pardons, so what is listed of an account could pass for later than one.
+            kept.standings.retain(|(it, _)| !matches!(it, Barrable::Account(_)));
+        }
         kept.union(Self::of(ledger))
     }
 
@@ -85,6 +96,7 @@ impl List {
                 .filter(|(_, it)| it.suspended)
                 .map(|(_, it)| it.name.clone())
                 .collect(),
+            standings: ledger.standings().collect(),
         }
     }
 
@@ -94,16 +106,23 @@ impl List {
         let tokens = self.tokens.iter().filter(|&id| members.tokens().get(id).is_some_and(|it| !it.revoked));
         let invitations =
             self.invitations.iter().filter(|&id| members.invitations().get(id).is_some_and(|it| !it.revoked));
+        let counted = BTreeSet::from_iter(self.standings.iter().map(|(subject, _)| subject));
         let accounts = self
             .accounts
             .iter()
+            .filter(|&name| ledger.format() < 6 || !counted.contains(&Barrable::Account(name.clone())))
             .filter(|name| members.find(name).is_some_and(|id| !members.account(id).suspended));
         let revocations =
             tokens.copied().map(Admin::RevokeToken).chain(invitations.copied().map(Admin::RevokeInvitation));
         revocations
             .chain(accounts.cloned().map(|account| Admin::Suspend { account }))
             .map(Command::Admin)
+            .chain(self.recalls_for(ledger))
             .collect()
+    }
+
+    fn recalls_for(&self, ledger: &Ledger) -> Vec<Command> {
+        self.standings.iter().filter_map(|(subject, listed)| ledger.due_recall(subject, *listed)).collect()
     }
 }
 
@@ -157,6 +176,9 @@ pub(crate) async fn keep_current(shared: Arc<Shared>) {
     }
     loop {
         save(&shared).await;
+        if let Err(why) = recall(&shared).await {
+            tracing::debug!(%why, "cannot recall what the ledger has forgotten yet");
+        }
         tokio::time::sleep(BARRED_SAVED_EVERY).await;
     }
 }
@@ -175,6 +197,18 @@ async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
     shared.barred.is_logged.store(true, SeqCst);
     try_to_save(shared).await?;
     Ok(tokio::fs::remove_file(shared.config.dir.join(BARRED_BEFORE_RESTORE)).await?)
+}
+
+/// A ledger can also go back with no restore, and one of an earlier format takes no recall until it has been migrated.
+async fn recall(shared: &Shared) -> anyhow::Result<()> {
+    let list = shared.barred.current.lock().await.list.clone();
+    if shared.replica.peek(|ledger| list.recalls_for(ledger)).is_empty() {
+        return Ok(());
+    }
+    for command in shared.replica.read(|ledger| list.recalls_for(ledger)).await? {
+        shared.replica.propose(command).await?;
+    }
+    Ok(())
 }
 
 /// Writes the list if it has changed. After a failure the next call tries again, and a revocation holds all the same.

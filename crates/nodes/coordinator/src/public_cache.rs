@@ -23,7 +23,7 @@ pub(crate) struct PublicSnapshot {
 impl PublicCache {
     /// It is made from this node's own copy of the ledger, so strangers cost the leader nothing.
     pub async fn snapshot(&self, shared: &Shared) -> Result<Arc<PublicSnapshot>, Unavailable> {
-        if !shared.replica.health().is_ready() {
+        if !shared.replica.health().is_ready() || shared.barred.check_is_logged().is_err() {
             return Err(Unavailable::CatchingUp);
         }
         let mut cached = self.0.clone().lock_owned().await;

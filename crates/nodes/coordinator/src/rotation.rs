@@ -72,7 +72,11 @@ pub(crate) fn void_tokens(shared: &Shared, ledger: &Ledger) -> Result<Vec<Hash>,
     let root = crate::http::root_id(shared);
     let void = ledger.members().tokens().iter().filter(|(_, token)| token.revoked || token.root != root);
     let ids = std::collections::BTreeSet::from_iter(void.flat_map(|(&id, token)| [id, token.root]));
-    Ok(ids.into_iter().filter(|&id| id != root).collect())
+    Ok(ids
+        .into_iter()
+        .filter(|&id| id != root)
+        .chain(shared.config.retired_root_tokens.iter().copied())
+        .collect())
 }
 
 /// With no majority, our own ledger may be older than the rotation. So this asks all who answer in time, and

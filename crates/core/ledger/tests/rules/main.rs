@@ -10,6 +10,7 @@ mod lineage;
 mod proofs;
 mod publication;
 mod quotas;
+mod standing;
 mod verdicts;
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};

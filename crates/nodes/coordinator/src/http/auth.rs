@@ -32,6 +32,7 @@ pub struct Submitter {
     pub name: String,
     pub is_operator: bool,
     pub(super) token: Hash,
+    pub(super) id_in_capabilities: Hash,
     pub(super) tag: Option<EditTag>,
 }
 
@@ -41,12 +42,13 @@ impl Submitter {
         let record = ledger.members().tokens().get(&token);
         let name = record.map(|token| token.name.clone()).unwrap_or_default();
         let is_operator = record.is_none_or(|token| token.scope == Scope::Admin);
-        Ok(Self { name, is_operator, token, tag: edit_tag(headers)?, ledger })
+        let id_in_capabilities = id_in_capabilities(shared, token);
+        Ok(Self { name, is_operator, token, id_in_capabilities, tag: edit_tag(headers)?, ledger })
     }
 
     /// Whom a capability is for that this token asks for in `name`.
     pub fn holder(&self, name: &str) -> String {
-        ClientCapability::holder(name, self.token)
+        ClientCapability::holder(name, self.id_in_capabilities)
     }
 
     /// Only its owner or an operator may add to, give up, cancel or delete an upload or a job.
@@ -171,6 +173,11 @@ pub fn token_id(shared: &Shared, token: &str) -> Hash {
 
 pub fn root_id(shared: &Shared) -> Hash {
     token_id(shared, &shared.config.root_token)
+}
+
+/// Once a root token has been replaced, only its [hash](rotation::root_token_hash) is known. So its capabilities name it by that.
+pub fn id_in_capabilities(shared: &Shared, id: Hash) -> Hash {
+    if id == root_id(shared) { rotation::root_token_hash(&shared.config.root_token) } else { id }
 }
 
 fn presented(shared: &Shared, headers: &HeaderMap) -> Result<Hash, Problem> {

@@ -139,7 +139,8 @@ pub async fn download(
 ) -> JsonReply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
-    Ok(Json(admission(&shared, job.id, Access::Download, ClientCapability::holder(&reader, token))?))
+    let holder = ClientCapability::holder(&reader, super::auth::id_in_capabilities(&shared, token));
+    Ok(Json(admission(&shared, job.id, Access::Download, holder)?))
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

@@ -52,6 +52,7 @@ pub async fn publish(
     operator
         .order(&shared, Action::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
         .await?;
+    crate::barred::save(&shared).await;
     let origin = shared.config.website.as_ref().map(WebsiteConfig::origin);
     let origin = origin.as_deref().unwrap_or(&shared.config.member().url);
     Ok(Json(PublishedAt { id, url: format!("{origin}/results/{id}") }))
@@ -64,6 +65,7 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
     let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
     submitter.may_change(job)?;
     submitter.order(&shared, Action::SetPublication(job, None)).await?;
+    crate::barred::save(&shared).await;
     Ok(Json(()))
 }
 

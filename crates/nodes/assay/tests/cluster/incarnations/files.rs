@@ -99,6 +99,11 @@ fn a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told() {
     let dirs = ROLES.map(|role| cluster.node(&format!("{role}-2")).unwrap().dir.clone());
     dirs.iter().for_each(|dir| fs::remove_file(dir.join("INCARNATION")).unwrap());
     start(&mut cluster, 2);
+    cluster.await_trusted().unwrap();
+
+    stop(&mut cluster, 2);
+    dirs.iter().for_each(|dir| fs::remove_file(dir.join("INCARNATION.spare")).unwrap());
+    start(&mut cluster, 2);
     ["coordinator-2", "notary-2"].iter().for_each(|node| await_status(&cluster, node, "another incarnation"));
     fetch(&cluster, job);
     assert!(has_result(&dirs[1].join("store"), job));
@@ -150,4 +155,37 @@ fn the_backup_of_a_coordinator_that_has_lost_its_stamp_can_be_restored() {
     fs::remove_file(stamp).unwrap();
     back_up(&cluster, 1);
     crate::backups::restore(&mut cluster, 1);
+}
+
+#[test]
+fn a_restore_keeps_a_result_private_and_an_old_list_undoes_no_publication_or_pardon() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 1");
+    let [private, public] = [1, 2].map(|seed| finished_job(&cluster, seed));
+    let order =
+        |cluster: &Cluster, lines: String| lines.split("; ").for_each(|it| _ = run(cluster, it).unwrap());
+    order(&cluster, format!("job publish {private}; job publish {public}; invitation create eve"));
+    back_up(&cluster, 3);
+    order(&cluster, format!("job unpublish {private}; job unpublish {public}; account suspend eve"));
+    let dirs = [0, 1, 2].map(|host| cluster.node(&format!("coordinator-{host}")).unwrap().dir.clone());
+    let is_listed = || Ok(fs::read_to_string(dirs[2].join("BARRED"))?.contains("eve").then_some(()));
+    until("the list to have it", TIMEOUT, is_listed).unwrap();
+    stop(&mut cluster, 2);
+    order(&cluster, format!("job list; job publish {public}; account pardon eve"));
+
+    (0..2).for_each(|host| stop(&mut cluster, host));
+    for host in 0..3 {
+        on_host(&cluster, host, &format!("restore --whole-grid --incarnation second host-{host}.tar"))
+            .unwrap();
+    }
+    (0..3).for_each(|host| start(&mut cluster, host));
+    cluster.await_trusted().unwrap();
+    let are_logged = || Ok(dirs.iter().all(|dir| !dir.join("BARRED.before-restore").exists()).then_some(()));
+    until("every list to be logged", TIMEOUT, are_logged).unwrap();
+    let page = |job| block_on(reqwest::get(format!("{}/v1/public/results/{job}", cluster.manifest().api[0])));
+    let accounts = block_on(cluster.client().accounts()).unwrap();
+    let is_suspended = accounts.iter().find(|account| account.name == "eve").unwrap().suspended;
+    assert_eq!(
+        ([private, public].map(|job| page(job).unwrap().status().as_u16()), is_suspended),
+        ([404, 200], false)
+    );
 }
