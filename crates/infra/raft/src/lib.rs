@@ -49,6 +49,7 @@ mod storage;
 mod tests;
 mod transport;
 mod types;
+mod unreadable;
 mod voters;
 mod wire;
 
@@ -63,7 +64,8 @@ pub use crate::{
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},
-    storage::{LogEnd, check_copy, format, holds_data, is_copy, lock},
+    storage::{LogEnd, check_copy, format, holds_data, is_copy, lock, restore_blank},
+    unreadable::set_aside_if_unreadable,
 };
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.

@@ -87,6 +87,12 @@ pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
     Ok(note_restored(dir)?)
 }
 
+/// As [`accept_restored`] for an empty `dir`, which then counts as an earlier backup than any other host's.
+pub fn accept_blank(config: &Config, dir: &Path) -> anyhow::Result<()> {
+    accept_restored(config, dir)?;
+    Ok(assay_raft::restore_blank(dir)?)
+}
+
 /// Fails if no coordinator could start on the ledger that is set aside in `copy`.
 pub fn check_ledger_copy(copy: &Path) -> anyhow::Result<()> {
     assay_raft::check_copy(copy).map(drop).map_err(|why| {

@@ -59,7 +59,7 @@ use tokio::{sync::watch, task::JoinSet};
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
     backup::{
-        SavedLedger, accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup,
+        SavedLedger, accept_blank, accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup,
         was_restored_from,
     },
     barred::{BARRED_FILES, keep_barred},
@@ -99,6 +99,8 @@ impl Coordinator {
         let stamped = folder_format::check(&config)?;
         backup::check_is_no_backup(&config.dir)?;
         let barred = barred::Barred::open(&config.dir)?;
+        assay_raft::set_aside_if_unreadable(&config.dir, config.raft_members().collect(), &config.key)
+            .await?;
         let ports = Ports::bind(&config).await?;
         let members = config.raft_members().collect();
         let (replica, raft_routes) = Replica::start(

@@ -196,6 +196,10 @@ impl Restore {
             "The file {flaw}, so only its store is restored. The ledger will come from the other hosts."
         );
         folder.empty_draft()?;
+        if first.is_some() {
+            // The first host has the ledger that is wanted, so nothing is lost with this one.
+            return assay_coordinator::accept_blank(config, folder.draft());
+        }
         assay_coordinator::accept_restored(config, folder.draft())
     }
 

@@ -140,6 +140,12 @@ impl Disk {
         self.try_write(writes).map_err(io::Error::other)
     }
 
+    /// Makes it a whole log that has been copied from another file.
+    pub fn mark_restored(mut self) -> io::Result<()> {
+        self.identity.clear();
+        self.write(&[Write::Whole])
+    }
+
     /// Gives free pages back to the file system. Takes time in proportion to what is left.
     pub fn shrink(&mut self) -> io::Result<()> {
         self.database.compact(CompactionMode::Balanced).map(drop).map_err(io::Error::other)

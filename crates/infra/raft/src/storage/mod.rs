@@ -55,6 +55,20 @@ pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     disk.write(&writes).map_err(failed)
 }
 
+/// Gives an empty folder the earliest backup of every history: a log with no entry. Unlike a lost disk, it counts as restored. It
+/// can never lead, so nothing starts until a member with a log is there.
+pub fn restore_blank(dir: &Path) -> io::Result<()> {
+    Disk::open(&dir.join(LOG_NAME))?.mark_restored()
+}
+
+/// The disk's error, if it cannot read one of the member's files to the end.
+pub fn read_error(dir: &Path) -> Option<io::Error> {
+    const EIO: i32 = 5;
+    let read = |name| io::copy(&mut fs::File::open(dir.join(name))?, &mut io::sink());
+    let mut errors = [LOG_NAME, snapshots::NAME].into_iter().filter_map(|name| read(name).err());
+    errors.find(|error| cfg!(unix) && error.raw_os_error() == Some(EIO))
+}
+
 /// Whether a member has ever written to this folder.
 pub fn holds_data(dir: &Path) -> io::Result<bool> {
     Ok(dir.join(LOG_NAME).try_exists()? || snapshots::exists(dir)?)
@@ -229,7 +243,7 @@ fn is_damage(error: &io::Error) -> bool {
 }
 
 /// The log goes last, so after a crash in between it is still found damaged, or is whole without the snapshot.
-fn set_aside(dir: &Path) -> io::Result<PathBuf> {
+pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
     let kept = dir.join(DAMAGED_NAME);
     fs::create_dir_all(&kept)?;
     for name in [snapshots::NAME, LOG_NAME].into_iter().filter(|name| dir.join(name).exists()) {
