@@ -29,7 +29,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 ## The rules of 0.6.0
 
 1. A status of 200 proves nothing, [from a bucket](bucket-evidence.md) or [from an archive](what-an-import-believes.md), and [an import's cost is bounded](import-costs.md).
-2. [Deleting takes a positive answer](deleting-after-a-restore.md), and [revocations outlast a restore](revocations.md). [Some things no restore can keep](limits-of-restores.md).
+2. [Deleting takes a positive answer](deleting-after-a-restore.md), and [revocations outlast a restore](revocations.md), where [the latest list decides](standings.md). [Some things no restore can keep](limits-of-restores.md).
 3. [Input is one ordered list](one-list-of-input.md), and [a request is known by its contents](requests-by-content.md). [The ledger knows what an older release has read](older-readers.md).
 4. [An ambiguous encoding is refused](quality-encodings.md). [Some cuts cannot be seen](unseen-cuts.md).
 5. [The ledger checks owners, in a new format](format-5.md), and [one job's panic stops no other](quarantine.md).

@@ -12,6 +12,7 @@
 | [Only a deletion erases a failed job's dataset](bugs/expired-upload-erases-dataset.md) | Open. The migration finds those that were deleted earlier. |
 | [A copied dataset outlasts its job](bugs/dataset-expires-under-its-job.md) | Open. |
 | [A job from before any measure waits](bugs/upgraded-job-fails-for-filled-disk.md) | It fails, and keeps its input. |
+| [Unpublished results and pardons outlast a restore](standings.md) | Open. |
 | Sizes of 1 PiB and more are refused | They saturate. |
 
 A dataset's squared part sizes are in no snapshot. They are worked out when one is read, and the fuzzer checks that this agrees with the running sums. Leaving them out of the new tables too [made replicas differ](bugs/restart-in-backup-splits-ledger.md).

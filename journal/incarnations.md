@@ -26,5 +26,5 @@ Keeping the replaced files on their own disk had one flaw at first. In a linked 
 
 - A plain copy of a stopped host, and so a backup of 0.3.0, looks like a folder that was moved. It still starts without the command, and the older checks for copies still apply to it.
 - The notary's half of a backup of 0.4.0 has no mark. Only its coordinator refuses to start on it.
-- A folder whose `INCARNATION` was deleted is taken for the original incarnation, since grids that were never restored have no such file. We tried that on a restored grid. The host is refused, keeps its files, and is named in the status, and a copy of the file mends it.
+- A folder that has lost both `INCARNATION` and [its spare](bugs/missing-incarnation-keeps-host-out.md) is taken for the original incarnation, since grids that were never restored have no such file. We tried that on a restored grid. The host is refused, keeps its files, and is named in the status, and a copy of the file mends it.
 - Snapshots of some hosts' whole disks look like hosts that fell behind.

@@ -20,4 +20,4 @@ They were weighed by argument.
 - If no coordinator's disk survives, or all go back to snapshots, nothing has the revocations. No design can recover them.
 - The coordinator that takes a revocation saves it before it answers. The others, and convictions, follow within two seconds.
 - A coordinator whose disk was lost has no list. If such coordinators make a majority, they answer before one with a list has started.
-- A conviction comes back as an operator's suspension, without its evidence. A host that is restored late suspends again an account that was pardoned meanwhile.
+- A conviction comes back as an operator's suspension, without its evidence. From format 6 on, [an old list undoes no pardon](standings.md).

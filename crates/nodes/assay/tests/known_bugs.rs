@@ -242,3 +242,48 @@ fn a_job_whose_folder_gives_a_read_error_is_not_left_out_of_a_move() {
 fn a_job_whose_pcs_are_all_firewalled_says_that_it_stands_still_and_ends() {
     play("every-pc-is-firewalled", None);
 }
+
+#[test]
+fn a_whole_restore_makes_no_unpublished_result_public() {
+    play("restore-publishes-again", None);
+}
+
+#[test]
+fn a_whole_restore_starts_although_most_files_are_of_an_earlier_incarnation() {
+    play("earlier-files-stop-restore", None);
+}
+
+#[test]
+fn a_coordinator_that_cannot_read_its_log_catches_up() {
+    play("unreadable-ledger", None);
+}
+
+#[test]
+fn no_ledger_is_given_up_while_no_coordinator_can_read_its_own() {
+    play("unreadable-ledger --all", None);
+}
+
+#[test]
+fn a_job_that_is_finalized_between_two_hosts_backups_is_restored() {
+    play("rolling-backup-loses-job", None);
+}
+
+#[test]
+fn shards_that_no_hosts_copy_has_are_made_again_after_a_restore() {
+    play("finalized-without-shards", None);
+}
+
+#[test]
+fn a_plain_copy_of_an_abandoned_history_replaces_no_ledger() {
+    play("abandoned-backup-wins", None);
+}
+
+#[test]
+fn a_restored_copy_of_an_abandoned_history_replaces_no_ledger() {
+    play("abandoned-backup-wins --command", None);
+}
+
+#[test]
+fn clocks_that_were_slow_at_the_start_make_no_result_expire_early() {
+    play("retention-early", None);
+}

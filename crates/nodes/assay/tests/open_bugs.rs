@@ -59,16 +59,6 @@ fn say(line: &str) {
 }
 
 #[test]
-fn restore_publishes_again() {
-    expect_failure("restore-publishes-again", "a stranger gets");
-}
-
-#[test]
-fn earlier_files_stop_restore() {
-    expect_failure("earlier-files-stop-restore", "empty disks");
-}
-
-#[test]
 fn a_large_file_takes_a_claims_room() {
     expect_failure("claim-is-not-there --large-file", "a job within its claim");
 }

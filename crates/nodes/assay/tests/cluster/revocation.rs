@@ -115,3 +115,16 @@ fn a_submitter_cannot_claim_more_room_than_their_quota() {
     assert!(is_accepted("first"));
     assert!(!is_accepted("second"), "the claims together are over the quota");
 }
+
+#[test]
+fn replacing_a_root_token_that_has_issued_no_other_ends_its_transfers() {
+    let mut cluster = cluster("--workers 0 --coordinators 1 --notaries 1");
+    let upload =
+        cluster.command(["job", "open", "--sources", "1"]).succeed().unwrap().trim().parse().unwrap();
+    let admission = block_on(cluster.client().upload_capability(upload)).unwrap();
+    crate::changes::change(
+        &mut cluster,
+        assay_lab::GridChange::Rotate { secret: assay_lab::Secret::RootToken },
+    );
+    assert_eq!(status_line(begin_part(upload, admission)), "HTTP/1.1 401 Unauthorized");
+}
