@@ -11,5 +11,6 @@
   And if a notary has a slow line of its own to the bucket, whose queue holds over eight seconds, it withdraws although its writes get on, and they are made again. A new connection for each probe would mend half of the first, and make the second likelier.
   Both need the writes' own progress, which the bucket's client does not show, and that was not built.
 - **Test:** `a_notary_that_alone_is_cut_off_from_the_bucket_withdraws`; `no_notary_withdraws_from_a_bucket_that_answers_none_or_is_only_slow`. Expected to fail: `a_notary_that_can_open_no_new_connection_to_the_bucket_withdraws`; `a_notary_whose_writes_get_through_does_not_withdraw_for_its_probes`.
+  The second shows the withdrawal, but its command no longer makes notaries write. A fix must give it real writes.
 - **Cost:** Each such notary sends the bucket one HEAD request a second, which is about a dollar a month at Amazon. One request between notaries is new. The job that meets the cut still loses about ten seconds.
   A bucket that answers a notary's reads and not its writes does not make it withdraw.
