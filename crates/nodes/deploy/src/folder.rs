@@ -26,6 +26,7 @@ use crate::{
     authority::Authority,
     draft::{self, Draft},
     host::Host,
+    install::AUTHORITIES_REPLACED,
 };
 
 const CONFIG_DIR: &str = "/etc/assay";
@@ -202,6 +203,7 @@ impl OperatorFolder {
         );
         let (mut grid, draft) = (self.read_grid(false)?, Draft::begin(&self.0)?);
         grid.revise();
+        grid.authorities_replaced = Some(grid.authorities_replaced.unwrap_or(0) + 1);
         let authority = new_authority(&draft)?;
         grid.nodes().try_for_each(|node| write_certificate(&draft, &authority, &host_of(node)?))?;
         write_grid(draft, &grid, Some(&authority), Some(CA.as_ref())).map(|()| grid)
@@ -229,9 +231,14 @@ impl OperatorFolder {
 
     /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
     fn read_grid(&self, forget_store: bool) -> Result<Grid> {
-        self.parse("grid.toml")?
+        let mut grid = self
+            .parse("grid.toml")?
             .edited_from(&self.parse(APPLIED)?, forget_store)
-            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))
+            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
+        // A new link of an unknown site has been refused, so such a one is of a site that has been retired.
+        let sites = BTreeSet::from_iter(grid.sites().into_keys().cloned());
+        grid.site_link_mbit.retain(|site, _| sites.contains(site));
+        Ok(grid)
     }
 
     fn parse(&self, name: &str) -> Result<Grid> {
@@ -304,6 +311,12 @@ fn write_grid(draft: Draft, grid: &Grid, authority: Option<&Authority>, ca: Opti
     }
     for node in &grid.notaries {
         write_role(&draft, "notary", node, &grid.notary_config(node))?;
+    }
+    if let Some(count) = grid.authorities_replaced {
+        let line = format!("{count} {}\n", client.grid_key);
+        for host in BTreeSet::from_iter(grid.nodes().map(folder_of)) {
+            draft.write(&format!("{host}/{AUTHORITIES_REPLACED}"), &line)?;
+        }
     }
     draft.commit()
 }
@@ -539,6 +552,17 @@ mod tests {
                 .is_err_and(|why| why.to_string().contains("two sites"))
         );
         assert_eq!(replace("192.0.2.4", "192.0.2.4@nice").unwrap().notaries[1].site.as_deref(), Some("nice"));
+    }
+
+    #[test]
+    fn the_link_of_a_retired_site_stops_no_replacement() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let three = hosts("192.0.2.1@paris 192.0.2.2@paris 192.0.2.3@lyon");
+        let mut grid = folder.initialize(&three, 7400, 443, &[("lyon".into(), 100.0)]).unwrap();
+        grid.notaries.pop();
+        folder.save(&grid).unwrap();
+        assert!(folder.replace("192.0.2.2", &hosts("192.0.2.4")[0]).unwrap().site_link_mbit.is_empty());
     }
 
     #[test]

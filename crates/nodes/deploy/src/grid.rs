@@ -41,6 +41,8 @@ pub struct Grid {
     pub first_format: Option<u32>,
     /// How often `store` has been changed to another place, if ever.
     pub store_moves: Option<u32>,
+    /// How often its certificate authority has been replaced, if ever.
+    pub authorities_replaced: Option<u32>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
@@ -112,6 +114,7 @@ impl Grid {
             revision_ids: Vec::new(),
             first_format: Some(assay_protocol::FORMATS.newest),
             store_moves: None,
+            authorities_replaced: None,
             member_ids_used: None,
             worker_port: None,
             permanent_address: None,

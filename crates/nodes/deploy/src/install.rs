@@ -16,6 +16,8 @@ const ROLES: [&str; 2] = ["coordinator", "notary"];
 const FORMATTED: &str = "formatted";
 /// It also leaves a copy of the settings in this folder, which its predecessor of release 0.3 does not replace.
 const CHECKED: &str = "checked";
+/// Beside a host's certificate: how many authorities the grid had replaced when that was written, and the grid's key.
+pub(crate) const AUTHORITIES_REPLACED: &str = "authorities-replaced";
 
 /// The arguments of `assay check-install`.
 #[derive(clap::Args)]
@@ -71,11 +73,28 @@ impl CheckInstall {
                     self.installed.join(FORMATTED).display()
                 );
                 new.check_follows(&old).map_err(|why| anyhow!("{why}. Nothing was installed"))?;
+                self.check_authority(&new)?;
             }
         }
         ensure!(
             revisions.iter().all(|revision| *revision == revisions[0]),
             "this folder has files of different revisions: copy all of it again. Nothing was installed"
+        );
+        Ok(())
+    }
+
+    /// An old copy of the operator's folder can be brought up to date in all but the authority's key, which no host has.
+    fn check_authority(&self, new: &Settings) -> Result<()> {
+        let grid = format!(" {}", new.roster.first_key());
+        let count = |folder: &Path| -> Option<u32> {
+            let text = fs::read_to_string(folder.join(AUTHORITIES_REPLACED)).ok()?;
+            text.trim().strip_suffix(&grid)?.parse().ok()
+        };
+        let [ours, hosts] = [&self.folder, &self.installed].map(|folder| count(folder).unwrap_or(0));
+        ensure!(
+            ours >= hosts,
+            "this folder's certificate is of an authority that has been replaced. Put `authorities_replaced = {hosts}` at the \
+             top of grid.toml, run `assay replace-authority`, and give users the new ca.crt. Nothing was installed"
         );
         Ok(())
     }

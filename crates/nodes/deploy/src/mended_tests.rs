@@ -1,10 +1,10 @@
 //! The operator's folder is lost, and an old copy is brought up to date from the hosts' settings, with omissions.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use clap::{Args, FromArgMatches};
 
-use crate::{Grid, GridStatus, Node, changes::Secret, install::CheckInstall};
+use crate::{Grid, GridStatus, Node, changes::Secret, folder::OperatorFolder, install::CheckInstall};
 
 fn node(name: &str) -> Node {
     Node::new(name.into(), ([127, 0, 0, 1], 7400).into(), "/nonexistent".into())
@@ -47,7 +47,11 @@ fn refusal_to_install(new: &Grid, old: &Grid, flags: &[&str]) -> Option<String> 
         fs::write(dir.path().join("formatted"), "").unwrap();
         dir
     });
-    let words = dirs.iter().map(|dir| dir.path().to_str().unwrap()).chain(flags.iter().copied());
+    refusal_of_folder(dirs[0].path(), dirs[1].path(), flags)
+}
+
+fn refusal_of_folder(new: &Path, installed: &Path, flags: &[&str]) -> Option<String> {
+    let words = [new, installed].into_iter().map(|dir| dir.to_str().unwrap()).chain(flags.iter().copied());
     let matches =
         CheckInstall::augment_args(clap::Command::new("check").no_binary_name(true)).get_matches_from(words);
     CheckInstall::from_arg_matches(&matches).unwrap().run().err().map(|why| why.to_string())
@@ -117,4 +121,21 @@ fn a_grid_is_not_installed_over_anothers_data_that_names_no_grid() {
     assert_eq!(refusal_to_install(&ours, &trial, &[]), None);
     fs::write(data.path().join("log.redb"), "").unwrap();
     assert!(refusal_to_install(&ours, &trial, &[]).unwrap().contains("installed here before"));
+}
+
+#[test]
+fn a_mended_folder_brings_no_replaced_authority_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let [lost, copy] = ["lost", "copy"].map(|name| OperatorFolder(dir.path().join(name)));
+    lost.initialize(&["192.0.2.1".parse().unwrap()], 7400, 443, &[]).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&lost.0, &copy.0]).status().unwrap().success());
+    let mended = Grid { authorities_replaced: None, ..lost.replace_authority().unwrap() };
+    for name in ["grid.toml", "grid.applied.toml"] {
+        fs::write(copy.0.join(name), toml::to_string(&mended).unwrap()).unwrap();
+    }
+    copy.reconfigure(false).unwrap();
+    let refusal = || refusal_of_folder(&copy.0.join("192.0.2.1"), &lost.0.join("192.0.2.1"), &[]);
+    assert!(refusal().unwrap().contains("assay replace-authority"));
+    copy.replace_authority().unwrap();
+    assert_eq!(refusal(), None);
 }
