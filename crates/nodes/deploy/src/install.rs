@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use assay_commitment::SecretKey;
 use assay_protocol::Roster;
 use serde::Deserialize;
 
@@ -35,6 +36,7 @@ pub struct CheckInstall {
 #[derive(Deserialize)]
 struct Settings {
     dir: PathBuf,
+    key: Option<SecretKey>,
     #[serde(default)]
     revision_ids: Vec<u32>,
     /// Only a coordinator's settings have it.
@@ -166,6 +168,13 @@ impl Settings {
             self.store_moves >= old.store_moves,
             "this folder has lost count of the store's moves, and its notaries would withdraw. Copy store_moves and [store] \
              from this host's notary.toml, as \"If the operator's folder is lost\" in docs/growing.md says"
+        );
+        let [key, old_key] = [self, old].map(|settings| settings.key.as_ref().map(SecretKey::id));
+        let is_member = |node| self.roster.is_coordinator(node) || self.roster.is_notary(node);
+        ensure!(
+            key == old_key || !old_key.is_some_and(is_member),
+            "this is another host's folder, so two machines would run as one node. Install this host's own. If the settings that \
+             are here are the wrong ones, use --force"
         );
         ensure!(
             has_data(&self.dir) || !has_data(&old.dir),

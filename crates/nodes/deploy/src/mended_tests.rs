@@ -139,3 +139,13 @@ fn a_mended_folder_brings_no_replaced_authority_back() {
     copy.replace_authority().unwrap();
     assert_eq!(refusal(), None);
 }
+
+#[test]
+fn a_host_takes_its_replacements_folder_and_no_other_hosts() {
+    let grid = new_grid();
+    let (mut neighbours, mut replaced) = (grid.clone(), grid.clone());
+    neighbours.coordinators.swap(0, 1);
+    assert!(refusal_to_install(&neighbours, &grid, &[]).unwrap().contains("another host's folder"));
+    replace(&mut replaced, "a");
+    assert_eq!(refusal_to_install(&replaced, &grid, &[]), None);
+}
