@@ -80,6 +80,7 @@ We switched off the first four, one at a time, for the stories about disks and f
 ## The searches
 The simulator now has PCs that keep their sessions and move no pieces, and outputs that keep their room while they are open. [The search for stalls](stall-search.md) has four more scenarios: passes, firewalled PCs, a shuffle that passes through notaries,
 and a second stage that feeds a shuffle. 53 searches of 150 trials broke no promise, and nor did 2,000 seeds of `deadlocks --harsher`.
+After the mends for a withholder and for firewalls, the same held of 185 searches and 2,000 seeds.
 
 ## Older tests that changed
 In three, the notaries' help now came before what the test waited for.
