@@ -4,7 +4,8 @@
 - **How it showed:** It counted 5.89 MB of the 6.28 that crossed its line. It stayed within 5% of its cap.
 - **Cause:** Not the kills, as we had guessed. In a traced run the saved count was 86, 151 and 189 kB *ahead* at the three deaths, and still ended 295 kB short. The kernel had received 242 segments twice, about 6% of all bytes.
   A worker counted what it read from TCP, and no read shows a repeat. They seem to be the sender's probes for late acknowledgements. Bytes that were unread when a socket closed were missed too.
-- **Fix:** On Linux, repeats are estimated from the kernel's count of segments, and a socket is counted once more when it closes. The same run then counted 5.92 MB of 5.56, of which 0.29 were the crashes' margins.
+- **Fix:** On Linux, repeats are estimated from the kernel's count of segments, and a socket is counted once more when it closes.
+  Our first estimate took every surplus segment for a repeat, and counted 12% too much of a job of tiny pieces. It now takes one only while unread bytes wait.
   Transfers also wait whenever they have used up what the saved count claims, so a late write cannot lose more than what is in flight.
-- **Test:** [`laptop.sh`](../../crates/nodes/assay/tests/hosts/laptop.sh), which has its verdict back; `a_segment_that_comes_twice_counts_in_full_and_short_messages_count_little`; `nothing_passes_beyond_the_count_that_is_allowed`.
+- **Test:** [`laptop.sh`](../../crates/nodes/assay/tests/hosts/laptop.sh), which has its verdict back; `a_segment_that_comes_twice_counts_twice_and_short_messages_do_not`; `nothing_passes_beyond_the_count_that_is_allowed`.
 - **Cost:** One more system call for each read. A download limit now covers repeats too. Windows and macOS still miss them.

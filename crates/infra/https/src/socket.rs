@@ -58,7 +58,9 @@ impl CountedSocket {
     fn count_arrivals(&mut self, read_bytes: usize) {
         let unread_bytes = unread_bytes(&self.socket);
         let counted_bytes = std::mem::replace(&mut self.unread_bytes, unread_bytes);
-        let repeated_bytes = Arrivals::at(&self.socket).map_or(0, |now| self.repeats.bytes_by(now));
+        let has_backlog = counted_bytes + unread_bytes > 0;
+        let repeated_bytes =
+            Arrivals::at(&self.socket).map_or(0, |now| self.repeats.bytes_by(now, has_backlog));
         let bytes = (read_bytes + unread_bytes).saturating_sub(counted_bytes) + repeated_bytes;
         self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
     }

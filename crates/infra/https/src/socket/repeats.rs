@@ -45,14 +45,14 @@ impl Arrivals {
 pub(super) struct Repeats(Arrivals);
 
 impl Repeats {
-    /// The repeated bytes since the last call. Segments beyond those that the new bytes needed may only have been short
-    /// ones. So each is taken to have the connection's mean size, which is tiny where short ones are the rule.
-    pub fn bytes_by(&mut self, now: Arrivals) -> usize {
+    /// The repeated bytes since the last call. Segments beyond those that the new bytes needed may only have been short,
+    /// or out of order. So one at most is taken for a repeat, and only while unread bytes make the acknowledgements late.
+    pub fn bytes_by(&mut self, now: Arrivals, has_backlog: bool) -> usize {
         let before = std::mem::replace(&mut self.0, now);
         let needed = now.bytes.saturating_sub(before.bytes).div_ceil(now.full_segment_bytes.max(1));
-        let surplus = u64::from(now.segments.wrapping_sub(before.segments)).saturating_sub(needed);
+        let has_surplus = u64::from(now.segments.wrapping_sub(before.segments)) > needed;
         let mean_bytes = (now.bytes / u64::from(now.segments.max(1))).min(now.full_segment_bytes);
-        (surplus * mean_bytes) as usize
+        if has_surplus && has_backlog { mean_bytes as usize } else { 0 }
     }
 }
 
@@ -61,12 +61,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_segment_that_comes_twice_counts_in_full_and_short_messages_count_little() {
+    fn a_segment_that_comes_twice_counts_twice_and_short_messages_do_not() {
         let arrivals = |bytes, segments| Arrivals { bytes, segments, full_segment_bytes: 1000 };
         let mut download = Repeats::default();
-        assert_eq!(download.bytes_by(arrivals(90_000, 90)), 0);
-        assert_eq!(download.bytes_by(arrivals(99_000, 100)), 990);
-        assert_eq!(download.bytes_by(arrivals(99_001, 101)), 0);
-        assert_eq!(Repeats::default().bytes_by(arrivals(90, 3)), 60);
+        assert_eq!(download.bytes_by(arrivals(90_000, 90), true), 0);
+        assert_eq!(download.bytes_by(arrivals(99_000, 100), true), 990);
+        assert_eq!(download.bytes_by(arrivals(99_001, 101), true), 0);
+        assert_eq!(download.bytes_by(arrivals(99_091, 104), false), 0);
     }
 }
