@@ -39,8 +39,8 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 
 /// A socket that adds its traffic to a count, as a router would see it.
 ///
-/// No portable call says how many packets a socket has sent, so the headers are estimated. At a home's rates segments
-/// come one by one, and nearly each draws an acknowledgement of its own.
+/// No portable call says how many packets a socket has sent, so the headers are estimated, but for those that Linux receives.
+/// At a home's rates segments come one by one, and nearly each draws an acknowledgement of its own.
 pub(crate) struct CountedSocket {
     socket: TcpStream,
     wire: Arc<WireBytes>,
@@ -54,21 +54,23 @@ impl CountedSocket {
         Self { socket, wire, unread_bytes: 0, repeats: Repeats::default() }
     }
 
-    /// Counts all that has arrived since the last call, of which `read_bytes` have just been read.
-    fn count_arrivals(&mut self, read_bytes: usize) {
+    /// Counts what has just been written, and all that has arrived since the last call, whether or not it has been read.
+    fn count(&mut self, read_bytes: usize, written_bytes: usize) {
         let unread_bytes = unread_bytes(&self.socket);
         let counted_bytes = std::mem::replace(&mut self.unread_bytes, unread_bytes);
         let has_backlog = counted_bytes + unread_bytes > 0;
-        let repeated_bytes =
-            Arrivals::at(&self.socket).map_or(0, |now| self.repeats.bytes_by(now, has_backlog));
-        let bytes = (read_bytes + unread_bytes).saturating_sub(counted_bytes) + repeated_bytes;
-        self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
+        let new = Arrivals::at(&self.socket).map(|now| self.repeats.advance(now, has_backlog));
+        let bytes =
+            (read_bytes + unread_bytes).saturating_sub(counted_bytes) + new.map_or(0, |it| it.repeated_bytes);
+        let estimated_headers = headers_of(bytes) + headers_of(written_bytes);
+        let headers = new.map_or(estimated_headers, |it| u64::from(it.packets) * HEADER_BYTES);
+        self.wire.add(written_bytes as u64 + estimated_headers, bytes as u64 + headers);
     }
 }
 
 impl Drop for CountedSocket {
     fn drop(&mut self) {
-        self.count_arrivals(0);
+        self.count(0, 0);
     }
 }
 
@@ -87,7 +89,7 @@ impl AsyncRead for CountedSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        self.count_arrivals(buffer.filled().len() - before);
+        self.count(buffer.filled().len() - before, 0);
         Poll::Ready(Ok(()))
     }
 }
@@ -109,7 +111,7 @@ impl AsyncWrite for CountedSocket {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 written => {
                     let bytes = written?;
-                    self.wire.add(bytes as u64 + headers_of(bytes), headers_of(bytes));
+                    self.get_mut().count(0, bytes);
                     return Poll::Ready(Ok(bytes));
                 }
             }

@@ -12,7 +12,16 @@ pub(super) struct Arrivals {
     bytes: u64,
     /// All that had data, new or not. It wraps around.
     segments: u32,
+    /// The same with bare acknowledgements.
+    packets: u32,
     full_segment_bytes: u64,
+}
+
+/// What has come between two counts, beside the stream's own bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Overhead {
+    pub packets: u32,
+    pub repeated_bytes: usize,
 }
 
 impl Arrivals {
@@ -27,9 +36,11 @@ impl Arrivals {
         let is_known =
             unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length) }
                 == 0;
-        is_known.then_some(Self {
+        // An old kernel leaves the counts at zero.
+        (is_known && info.tcpi_segs_in > 0).then_some(Self {
             bytes: info.tcpi_bytes_received,
             segments: info.tcpi_data_segs_in,
+            packets: info.tcpi_segs_in,
             full_segment_bytes: info.tcpi_rcv_mss.into(),
         })
     }
@@ -45,14 +56,15 @@ impl Arrivals {
 pub(super) struct Repeats(Arrivals);
 
 impl Repeats {
-    /// The repeated bytes since the last call. Segments beyond those that the new bytes needed may only have been short,
-    /// or out of order. So one at most is taken for a repeat, and only while unread bytes make the acknowledgements late.
-    pub fn bytes_by(&mut self, now: Arrivals, has_backlog: bool) -> usize {
+    /// The overhead since the last call. Segments beyond those that the new bytes needed may only have been short,
+    /// or out of order. So they are taken for repeats, of the mean size, only while unread bytes make the acknowledgements late.
+    pub fn advance(&mut self, now: Arrivals, has_backlog: bool) -> Overhead {
         let before = std::mem::replace(&mut self.0, now);
         let needed = now.bytes.saturating_sub(before.bytes).div_ceil(now.full_segment_bytes.max(1));
-        let has_surplus = u64::from(now.segments.wrapping_sub(before.segments)) > needed;
+        let surplus = u64::from(now.segments.wrapping_sub(before.segments)).saturating_sub(needed);
         let mean_bytes = (now.bytes / u64::from(now.segments.max(1))).min(now.full_segment_bytes);
-        if has_surplus && has_backlog { mean_bytes as usize } else { 0 }
+        let repeated_bytes = if has_backlog { (surplus * mean_bytes) as usize } else { 0 };
+        Overhead { packets: now.packets.wrapping_sub(before.packets), repeated_bytes }
     }
 }
 
@@ -62,11 +74,12 @@ mod tests {
 
     #[test]
     fn a_segment_that_comes_twice_counts_twice_and_short_messages_do_not() {
-        let arrivals = |bytes, segments| Arrivals { bytes, segments, full_segment_bytes: 1000 };
+        let arrivals =
+            |bytes, segments| Arrivals { bytes, segments, packets: segments, full_segment_bytes: 1000 };
         let mut download = Repeats::default();
-        assert_eq!(download.bytes_by(arrivals(90_000, 90), true), 0);
-        assert_eq!(download.bytes_by(arrivals(99_000, 100), true), 990);
-        assert_eq!(download.bytes_by(arrivals(99_001, 101), true), 0);
-        assert_eq!(download.bytes_by(arrivals(99_091, 104), false), 0);
+        assert_eq!(download.advance(arrivals(90_000, 90), true).repeated_bytes, 0);
+        assert_eq!(download.advance(arrivals(99_000, 100), true).repeated_bytes, 990);
+        assert_eq!(download.advance(arrivals(99_001, 101), true).repeated_bytes, 0);
+        assert_eq!(download.advance(arrivals(99_091, 104), false).repeated_bytes, 0);
     }
 }
