@@ -9,14 +9,16 @@
 | A stolen server or disk can forge anything. A release key with the download site runs code on PCs that allow updates. | No bug | These are what the grid trusts. The brief has servers crash, and only workers lie. |
 | A break-in outlasts a rotation, through invitations, former keys, and nodes that have not heard of it. | No fix is possible | A node that reaches only the thief cannot tell him from the grid. The thief's invitations look like any other, and the runbook revokes them. |
 | A restore revives revoked tokens, and forgets suspensions. | **Serious, and [mended](revocations.md)** | It stays if every coordinator's disk is lost. |
-| Another user of a PC reads the worker's token in an open folder on Windows, or takes a stopped worker's port. | Open, not serious | The owner chose the folder, and any user may bind a free port. They gain one worker, which is not trusted anyway. |
+| Another user of a PC reads the worker's token in an open folder on Windows, or takes a stopped worker's port. | [Mended](bugs/token-in-open-folder.md); no fix for the port | Any user may bind a free port, and a stopped program cannot defend it. The old token is worthless by then. |
 | Seven tokens keep restarting others' slow seals. | Open, not serious | The operator issued all seven, and revoking one ends it. It only delays. Its test is expected to fail. |
-| A submitter fills the store or the ledger, or holds cores and memory. | Open, in part mended | Nothing acknowledged is lost, and `token revoke --cancel-jobs` ends it. Datasets [now count](bugs/dataset-list-freezes-coordinators.md) against the ledger's bounds. So do [records of parents](bugs/parents-fill-ledger.md). |
+| A submitter fills the store or the ledger, or holds cores and memory. | Open, in part mended | Nothing acknowledged is lost, and `token revoke --cancel-jobs` ends it. Datasets [now count](bugs/dataset-list-freezes-coordinators.md) against the ledger's bounds. So do [records of parents](bugs/parents-fill-ledger.md). [Transfers end](bugs/transfers-drip-for-ever.md). [Claims still escape a quota](bugs/claims-escape-quota.md), and that test is expected to fail. |
 | Floods from 20 to 768 addresses keep others out. | No fix is possible here | A server cannot tell many strangers from one with many addresses before their handshakes. Service returns with the flood's end. |
-| Any token reads every job. Imports' hosts and paths are public. `/metrics` is open on its host. A convicted worker fetches for 15 minutes more. | No bug | No secrecy is promised: every volunteer sees input. Old receipts with a query cannot change, and cannot be published. |
+| Any token reads every job. Imports' hosts and paths are public. | No bug | No secrecy is promised: every volunteer sees input. Old receipts with a query cannot change, and cannot be published. |
+| `/metrics` is open on its host. | [Mended](bugs/proxy-opens-metrics.md) | A proxy there opened it to all. |
+| A convicted worker fetches for 15 minutes more. | [Open](bugs/suspended-worker-fetches-on.md), not serious | It gets only what it had been told to read. Its test is expected to fail. |
 | A mistyped name finds another job, for reading. Accounts' names can be look-alikes. | No bug | The reply names the job. Whatever changes a job takes its owner's name for it, or eight digits. |
 | A hostile account spends its partners' caps for passing pieces through. | [Mended](caps-follow-assignments.md) | Only the reader pays. |
-| Most of a stage's accounts can set its credit. | No bug | That is far above the hostile share that the grid assumes, and no result depends on credit. |
+| Most of a stage's accounts can set its credit. | Open, not serious | Two accounts can be most of a small stage's. No result depends on credit. Its test is expected to fail. |
 
 ## A receipt's file names, sums and parents are the submitter's word
 
