@@ -29,7 +29,9 @@ A limit was also often written into the documents where a few lines would have m
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
 | [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
+| [adopted-mapper-of-an-earlier-pass](adopted-mapper-of-an-earlier-pass.md) | A mapper that is adopted from an earlier pass gets its honest worker put on probation |
 | [all-copies-said-of-damaged-file](all-copies-said-of-damaged-file.md) | "All its copies" is said of a file that was damaged since it was last read |
+| [another-hosts-folder-installs](another-hosts-folder-installs.md) | `install.sh` took another host's folder |
 | [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
 | [answer-from-before-a-restore](answer-from-before-a-restore.md) | An answer from before a restore could convict its honest signer |
 | [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
@@ -37,6 +39,7 @@ A limit was also often written into the documents where a few lines would have m
 | [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
 | [archive-limits-connections](archive-limits-connections.md) | An import from an archive that limits connections never ended |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
+| [arenas-fill-address-limit](arenas-fill-address-limit.md) | Under `ulimit -v`, a pipeline failed now and then on a machine with many cores |
 | [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
 | [backup-across-activation](backup-across-activation.md) | A backup of a store that was being migrated lacked files |
 | [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
@@ -80,8 +83,10 @@ A limit was also often written into the documents where a few lines would have m
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
+| [claim-is-not-there](claim-is-not-there.md) | Four ways in which a job within its claim still lacks room |
 | [claim-outlives-its-disk](claim-outlives-its-disk.md) | A job could be acknowledged on a claim whose room had gone |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
+| [claims-escape-quota](claims-escape-quota.md) | A submitter's jobs together can claim more room than their quota |
 | [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
 | [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
@@ -94,9 +99,11 @@ A limit was also often written into the documents where a few lines would have m
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
-| [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal can wait 30 s on a connection that was dropped in silence |
+| [compressed-copy-counted-twice](compressed-copy-counted-twice.md) | A file and its compressed copy were both counted |
+| [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal waited on a dropped connection |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
+| [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder took each other's session |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
 | [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
 | [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
@@ -128,6 +135,7 @@ A limit was also often written into the documents where a few lines would have m
 | [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
 | [deletion-outlives-confirmation](deletion-outlives-confirmation.md) | A deletion of unknown age outlived a cold start's confirmation |
+| [deletion-waits-for-long-collection](deletion-waits-for-long-collection.md) | A deleted result stayed for minutes on a notary that had many jobs to look through |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
 | [download-limit-passed](download-limit-passed.md) | A volunteer's download limit could be passed, and a lower one held fully only after a restart |
@@ -138,16 +146,19 @@ A limit was also often written into the documents where a few lines would have m
 | [earlier-files-stop-restore](earlier-files-stop-restore.md) | A whole restore does not start if most files are of an earlier incarnation |
 | [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
 | [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
+| [eased-tests-of-reach-and-silence](eased-tests-of-reach-and-silence.md) | Tests of unreachable and silent workers proved less than they had |
 | [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [empty-jobs-fill-store-in-backup](empty-jobs-fill-store-in-backup.md) | During a backup, jobs that wrote nothing filled the store |
 | [empty-reply-drops-file](empty-reply-drops-file.md) | A file that an archive sent empty was left out of the job |
+| [empty-source-takes-other-file](empty-source-takes-other-file.md) | A finished source with no k-mer took another file |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
 | [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
 | [error-page-empties-backup](error-page-empties-backup.md) | One error page left results out of a "complete" backup |
 | [error-page-ends-listing](error-page-ends-listing.md) | One error page ended a bucket's listing |
 | [error-page-taken-for-file](error-page-taken-for-file.md) | An error page was taken for a bucket's object, or discarded an upload |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
+| [every-pc-is-firewalled](every-pc-is-firewalled.md) | A job stood still when every PC was firewalled |
 | [expired-upload-erases-dataset](expired-upload-erases-dataset.md) | A reopened upload that expired erased a failed job's dataset |
 | [failed-backup-restores-as-whole](failed-backup-restores-as-whole.md) | The output of a `backup-host -` that had failed was a well-formed backup |
 | [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
@@ -160,7 +171,7 @@ A limit was also often written into the documents where a few lines would have m
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
 | [fetch-discards-all-at-short-outage](fetch-discards-all-at-short-outage.md) | A fetch gave up in an outage of 20 s, and kept nothing |
-| [fetch-gives-up-at-cold-start](fetch-gives-up-at-cold-start.md) | A fetch gives up while a grid waits for its last host |
+| [fetch-gives-up-at-cold-start](fetch-gives-up-at-cold-start.md) | A fetch gave up while a grid waited for its last host |
 | [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
 | [fetch-waits-on-dropped-connections](fetch-waits-on-dropped-connections.md) | A fetch took 30 s after the notaries' connections had been dropped in silence |
 | [fetched-pieces-outlive-job](fetched-pieces-outlive-job.md) | Fetched pieces stay on a PC after their job is deleted |
@@ -224,6 +235,7 @@ A limit was also often written into the documents where a few lines would have m
 | [joined-phred-64-passes-unmasked](joined-phred-64-passes-unmasked.md) | Trimmed Phred+64 reads passed behind Phred+33 ones |
 | [joint-seal-of-any-width](joint-seal-of-any-width.md) | A submitter could ask for a joint seal of any width |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
+| [kernel-named-log](kernel-named-log.md) | A Rust kernel named `log` built an invalid module |
 | [key-lost-in-upgrade](key-lost-in-upgrade.md) | After the client was upgraded, a pipeline's key did not find its job |
 | [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
 | [killed-samtools-passes-for-whole](killed-samtools-passes-for-whole.md) | Bgzip FASTQ that a killed `samtools` had left could pass for whole |
@@ -277,6 +289,7 @@ A limit was also often written into the documents where a few lines would have m
 | [lost-dataset-blames-result](lost-dataset-blames-result.md) | A lost dataset was reported as a lost result |
 | [lost-dataset-said-kept](lost-dataset-said-kept.md) | A lost dataset was said to be kept |
 | [lost-folder-forgets-store-moves](lost-folder-forgets-store-moves.md) | Every notary withdrew after the operator's folder was rebuilt |
+| [lost-folder-undoes-new-authority](lost-folder-undoes-new-authority.md) | A mended copy of the operator's folder undid `replace-authority` |
 | [lost-large-writes](lost-large-writes.md) | Large writes whose answers a bucket had lost were waited for long after it was well again |
 | [maintenance-page-fails-job](maintenance-page-fails-job.md) | Ten minutes of a bucket's maintenance page failed a job, and erased its input |
 | [maintenance-page-passes-for-write](maintenance-page-passes-for-write.md) | A maintenance page with an ETag passed for a write |
@@ -295,6 +308,7 @@ A limit was also often written into the documents where a few lines would have m
 | [metrics-need-no-token](metrics-need-no-token.md) | Strangers could read the metrics |
 | [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
 | [missing-file-waits-for-ever](missing-file-waits-for-ever.md) | A 404 with `Retry-After` was waited out for ever, and so was a busy archive |
+| [missing-incarnation-keeps-host-out](missing-incarnation-keeps-host-out.md) | A host that had lost the file `INCARNATION` took itself for the original grid |
 | [mistyped-url-shows-password](mistyped-url-shows-password.md) | A message showed the password of a mistyped URL |
 | [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
 | [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
@@ -331,6 +345,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
 | [old-key-finds-misread-job](old-key-finds-misread-job.md) | A key of 0.5.0 found a job that had read its files otherwise |
 | [old-key-finds-wrong-import](old-key-finds-wrong-import.md) | A key of 0.5.0 still finds its miscounted import |
+| [old-list-undoes-pardon](old-list-undoes-pardon.md) | A restore suspended an account that had been pardoned |
 | [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
 | [old-notary-fills-old-bucket](old-notary-fills-old-bucket.md) | A notary that missed a move of the store called every new result lost |
 | [old-receipt-published](old-receipt-published.md) | Publishing a job of 0.3.0 gave away the secret in its URL |
@@ -346,6 +361,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
 | [one-job-stops-every-leader](one-job-stops-every-leader.md) | A panic while one job was scheduled would have stopped every leader in turn |
+| [one-large-piece-stops-its-reader](one-large-piece-stops-its-reader.md) | One mapper's large piece got its honest readers stopped |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
 | [one-way-split](one-way-split.md) | Jobs were slow while one site's notaries could not dial the other's |
 | [open-backup-grants-held-room](open-backup-grants-held-room.md) | Room that an open backup holds is granted again |
@@ -373,22 +389,26 @@ A limit was also often written into the documents where a few lines would have m
 | [passing-read-error-called-loss](passing-read-error-called-loss.md) | A read error that had passed was called a loss for as long as anybody asked |
 | [passing-read-error-erases-pack](passing-read-error-erases-pack.md) | A read error that passed made a notary delete a good pack |
 | [pasted-sequence-loses-kmers](pasted-sequence-loses-kmers.md) | The search box lost k-mers of a pasted sequence |
+| [pattern-names-the-sample](pattern-names-the-sample.md) | A sample was named after a bucket's pattern, and not after its object |
 | [paused-notary-drops-streamed-bytes](paused-notary-drops-streamed-bytes.md) | A paused notary made the client drop bytes of a result |
 | [paused-notary-erases-dataset](paused-notary-erases-dataset.md) | A notary that was paused while the ledger went back erased a dataset |
 | [phred-64-passes-unmasked](phred-64-passes-unmasked.md) | Some Phred+64 files passed `--min-quality` unmasked |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
-| [places-kept-for-nobody](places-kept-for-nobody.md) | A restarted coordinator keeps places for workers that have moved to others |
+| [places-kept-for-nobody](places-kept-for-nobody.md) | A restarted coordinator kept places for nobody |
 | [plain-archive-skips-proxy](plain-archive-skips-proxy.md) | An `http://` archive was never reached through the proxy |
+| [planted-bugs-uncaught](planted-bugs-uncaught.md) | Four planted bugs were not caught |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
 | [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
 | [ported-mmap-has-no-zero-tail](ported-mmap-has-no-zero-tail.md) | A ported program saw old heap bytes after a mapped file's end |
+| [ported-mmap-is-unaligned](ported-mmap-is-unaligned.md) | A ported program's `mmap` did not begin at a page |
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [ported-programs-draw-and-sort-otherwise](ported-programs-draw-and-sort-otherwise.md) | A ported program had other random numbers, and another order of ties |
 | [ported-random-after-initstate](ported-random-after-initstate.md) | A port that called `initstate` drew other numbers than with glibc |
 | [power-cut-empties-settings](power-cut-empties-settings.md) | A power cut after `install.sh` left a host with empty settings |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
+| [proxy-opens-metrics](proxy-opens-metrics.md) | A proxy on a host opened its metrics to everybody |
 | [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
 | [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
 | [pthread-exit-beside-computed-goto](pthread-exit-beside-computed-goto.md) | A function with a computed `goto` may not compile if it calls `pthread_exit` |
@@ -403,6 +423,7 @@ A limit was also often written into the documents where a few lines would have m
 | [python-path-read-as-list](python-path-read-as-list.md) | Python read the file `Path("./@x.fq")` as a list |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [python-refuses-wide-spaces](python-refuses-wide-spaces.md) | Python refused many files whose names have a wide space |
+| [python-samples-pipeline-crashes](python-samples-pipeline-crashes.md) | `submit_samples` with a pipeline made its job, and then raised `TypeError` |
 | [python-submit-samples-crashes](python-submit-samples-crashes.md) | Python's `submit(samples=...)` made its jobs, and then raised `TypeError` |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [query-drops-input-warnings](query-drops-input-warnings.md) | `query --fasta` called a gene absent if its lines had spaces |
@@ -416,6 +437,7 @@ A limit was also often written into the documents where a few lines would have m
 | [read-error-in-move-called-loss](read-error-in-move-called-loss.md) | A read error during a store's move passed for a loss |
 | [read-only-incoming](read-only-incoming.md) | A notary did not start if a store in `incoming` was on a disk that it could not write to |
 | [reader-voids-a-pass](reader-voids-a-pass.md) | Any reducer could make a holder discard its output |
+| [readers-put-off-the-first-step](readers-put-off-the-first-step.md) | Readers' word can put off the rule of progress eightfold |
 | [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
@@ -426,6 +448,7 @@ A limit was also often written into the documents where a few lines would have m
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
 | [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
+| [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, or without checksums, can miss its job |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
 | [repeats-unseen-without-checksums](repeats-unseen-without-checksums.md) | One file counted twice, as a pipe without checksums, or under two URLs |
@@ -435,6 +458,7 @@ A limit was also often written into the documents where a few lines would have m
 | [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
+| [replaced-root-token-keeps-passes](replaced-root-token-keeps-passes.md) | A replaced root token's uploads and downloads went on for 15 minutes |
 | [replacement-stops-restore](replacement-stops-restore.md) | After one host was replaced, a whole restore did not start |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
 | [request-hangs-on-live-notary](request-hangs-on-live-notary.md) | A request could wait for ever on a notary that answered its probes |
@@ -464,6 +488,7 @@ A limit was also often written into the documents where a few lines would have m
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
+| [retired-site-blocks-replace-host](retired-site-blocks-replace-host.md) | The link of a retired site stopped `replace-host` |
 | [retry-reads-rest-of-pipe](retry-reads-rest-of-pipe.md) | `job submit` began again in the middle of a pipe |
 | [reused-incarnation-undoes-restore](reused-incarnation-undoes-restore.md) | A whole restore took the name of the incarnation in use |
 | [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
@@ -482,6 +507,7 @@ A limit was also often written into the documents where a few lines would have m
 | [samples-sorted-sheet-second-job](samples-sorted-sheet-second-job.md) | Sorting a sheet made a second job for a sample |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
 | [saved-lists-and-sheets-refused](saved-lists-and-sheets-refused.md) | Lists, sheets and mates in their ordinary forms were refused |
+| [screen-index-misreads-fasta](screen-index-misreads-fasta.md) | The screening example gave one sequence's reads to another |
 | [screen-refuses-short-last-part](screen-refuses-short-last-part.md) | `examples/screen` refused reads whose last part was short |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
 | [search-joins-kmers](search-joins-kmers.md) | The public search joined a list of k-mers into one sequence |
@@ -491,16 +517,21 @@ A limit was also often written into the documents where a few lines would have m
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
 | [second-restore-relabels-abandoned-ledger](second-restore-relabels-abandoned-ledger.md) | A repeated `restore --this-host` relabelled an abandoned ledger |
-| [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revives a revoked token |
+| [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revived a revoked token |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
 | [set-aside-stream-takes-granted-room](set-aside-stream-takes-granted-room.md) | A download that an import set aside took room that was granted to others |
+| [share-done-too-early](share-done-too-early.md) | The share of work done read 98% far too early |
+| [shared-folder-counts-twice](shared-folder-counts-twice.md) | Two notaries with one store counted each file as two copies |
 | [shared-folder-sheds-only-copy](shared-folder-sheds-only-copy.md) | Notaries whose stores were one folder deleted all input |
 | [sheet-doubled-during-upgrade](sheet-doubled-during-upgrade.md) | A repeated sheet made second jobs while one coordinator was not yet upgraded |
 | [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
-| [sheet-drops-stated-offset](sheet-drops-stated-offset.md) | A sheet's stated encoding is dropped, and then asked for |
+| [sheet-drops-stated-offset](sheet-drops-stated-offset.md) | A sheet's stated encoding was dropped, and then asked for |
 | [sheet-fits-other-contents](sheet-fits-other-contents.md) | A dataset was read with another study's sheet |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
+| [sheet-list-depends-on-spelling](sheet-list-depends-on-spelling.md) | A list in a sheet's cell worked only if the sheet was named without its folder |
+| [sheet-recounts-after-dataset-delete](sheet-recounts-after-dataset-delete.md) | A sheet counted a sample again once its dataset was deleted |
+| [sheet-sample-stuck-behind-upload](sheet-sample-stuck-behind-upload.md) | A sample with no job was said to have been submitted |
 | [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
 | [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
@@ -528,10 +559,11 @@ A limit was also often written into the documents where a few lines would have m
 | [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
 | [slow-public-download-cut](slow-public-download-cut.md) | A slow reader's download of a published result was cut off |
 | [slow-seals-restarted](slow-seals-restarted.md) | Seven tokens together can keep restarting another's slow seal |
+| [small-declared-size-refused-late](small-declared-size-refused-late.md) | Far too small an `--input-size` was refused only after the upload |
 | [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
 | [small-jobs-starve-large-one](small-jobs-starve-large-one.md) | Small jobs could keep a large one at the door for ever |
-| [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | Pipelines that each stored a small file first waited for each other's room for good |
+| [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | A job that had stored a small log deadlocked with a later one |
 | [small-outputs-fill-notary](small-outputs-fill-notary.md) | A notary's own small outputs kept a job that fitted from ending |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
@@ -555,6 +587,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stand-in-for-full-notary](stand-in-for-full-notary.md) | Replacing disks in turn beside a full notary lost an input or a result |
 | [standstill-evicts-honest-sender](standstill-evicts-honest-sender.md) | The rule of progress took an honest sender for a withholder |
 | [start-hides-linked-shelf](start-hides-linked-shelf.md) | `worker start` said that a worker ran, though its `shelf` was a link |
+| [stat-error-erases-moved-job](stat-error-erases-moved-job.md) | One read error while the store moved erased a finalized result |
 | [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
 | [status-from-stale-coordinator](status-from-stale-coordinator.md) | `cluster status` gave a stale coordinator's figures as the grid's |
 | [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
@@ -576,6 +609,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stuck-jobs-wait-in-silence](stuck-jobs-wait-in-silence.md) | A job waited behind its submitter's 256 stuck jobs, and its status did not say so |
 | [superseded-updates-stay](superseded-updates-stay.md) | Under an installed 0.3.0, superseded updates stayed on a volunteer's disk |
 | [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |
+| [suspended-worker-fetches-on](suspended-worker-fetches-on.md) | A suspended worker can fetch for 15 minutes more |
 | [suspended-worker-keeps-job-data](suspended-worker-keeps-job-data.md) | A suspended worker kept the data of ended jobs |
 | [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
 | [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
@@ -587,10 +621,12 @@ A limit was also often written into the documents where a few lines would have m
 | [this-host-restore-while-growing](this-host-restore-while-growing.md) | `restore --this-host` took back a grid of one that was growing |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [three-tokens](three-tokens.md) | Three tokens stopped every other sealed pipeline |
+| [token-in-open-folder](token-in-open-folder.md) | On Windows another user could read the page's token |
 | [tokens-keep-others-out](tokens-keep-others-out.md) | A few tokens together kept others from importing, downloading or submitting |
 | [tokens-under-the-public-name](tokens-under-the-public-name.md) | Whoever took over the public page's domain got users' tokens |
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [too-many-threads-abort](too-many-threads-abort.md) | `--threads 65535` used up a machine's threads, and aborted |
+| [transfers-drip-for-ever](transfers-drip-for-ever.md) | A transfer that only dripped kept a coordinator's memory for ever |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
 | [twenty-addresses-delay-clients](twenty-addresses-delay-clients.md) | Twenty addresses could delay every client's new connections |
 | [twenty-terabytes-stall](twenty-terabytes-stall.md) | 20 TB stalled with a hundredth of its mappers left |
@@ -601,6 +637,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-firewalled-pcs-stop-shuffle](two-firewalled-pcs-stop-shuffle.md) | Two firewalled PCs of eight stop a shuffle |
 | [two-grids-share-bucket](two-grids-share-bucket.md) | A grid started on another grid's bucket, and advised deleting that one's results |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
+| [two-keys-one-name](two-keys-one-name.md) | The private and the public key were both called `grid_key` |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
 | [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
@@ -619,6 +656,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
 | [unreadable-folder-keeps-peer-unready](unreadable-folder-keeps-peer-unready.md) | One notary's unreadable folder kept another unready |
+| [unreadable-ledger](unreadable-ledger.md) | A bad sector in its log kept a coordinator down |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
 | [unversioned-sheet-cannot-go-on](unversioned-sheet-cannot-go-on.md) | A sheet of URLs with no version could be neither resumed nor extended |
@@ -656,5 +694,7 @@ A limit was also often written into the documents where a few lines would have m
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
 | [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |
 | [worker-deletes-own-files](worker-deletes-own-files.md) | The worker deleted its owner's files in a folder that was in use |
-| [write-waits-on-dropped-connections](write-waits-on-dropped-connections.md) | A write waits on a dropped connection |
+| [worker-page-misleads](worker-page-misleads.md) | The worker's page asked a suspended PC for a code, and had TLS errors in its headline |
+| [write-waits-on-dropped-connections](write-waits-on-dropped-connections.md) | A write waited on a dropped connection |
 | [wrong-sample-after-fan-in](wrong-sample-after-fan-in.md) | A later stage by sample was given other samples' records |
+| [zlib-called-not-fasta](zlib-called-not-fasta.md) | Zlib and unusual LZMA were refused with a false cause |
