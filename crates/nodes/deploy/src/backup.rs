@@ -242,7 +242,7 @@ async fn await_share(dir: &Path) -> Result<()> {
         ),
     ] {
         let mark = dir.join(mark);
-        while mark.exists() {
+        while mark.try_exists()? {
             ensure!(
                 Instant::now() < deadline,
                 "this notary {why} Let the grid settle, and try again. If the status says that data is lost, and you accept \

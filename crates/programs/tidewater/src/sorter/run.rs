@@ -76,7 +76,11 @@ impl CheckedBlock {
         block.resize(self.bytes as usize, 0);
         from.read_exact(block)?;
         if crc32fast::hash(block) != self.checksum {
-            return Err(io::Error::other("a scratch file changed on disk; check the disk"));
+            // The kind `Other` would blame the program, and could fail the job.
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "a scratch file changed on disk; check the disk",
+            ));
         }
         Ok(())
     }
@@ -103,7 +107,8 @@ mod tests {
         for records in [0, 1, WHOLE, 2 * WHOLE + 1] {
             assert!(read_back(records, |_| {}).unwrap().into_iter().eq(0..records as u128));
         }
-        assert!(read_back(2 * WHOLE, |mut file| file.write_all(&[1]).unwrap()).is_err());
+        let changed = read_back(2 * WHOLE, |mut file| file.write_all(&[1]).unwrap());
+        assert_eq!(changed.unwrap_err().kind(), io::ErrorKind::InvalidData);
         assert!(read_back(2 * WHOLE, |file| file.set_len(BLOCK_BYTES as u64).unwrap()).is_err());
     }
 }
