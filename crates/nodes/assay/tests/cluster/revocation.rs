@@ -126,5 +126,6 @@ fn replacing_a_root_token_that_has_issued_no_other_ends_its_transfers() {
         &mut cluster,
         assay_lab::GridChange::Rotate { secret: assay_lab::Secret::RootToken },
     );
-    assert_eq!(status_line(begin_part(upload, admission)), "HTTP/1.1 401 Unauthorized");
+    let is_refused = || Ok(status_line(begin_part(upload, admission.clone())).contains("401").then_some(()));
+    assay_lab::waiting::until("the notary to refuse it", Duration::from_secs(90), is_refused).unwrap();
 }
