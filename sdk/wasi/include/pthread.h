@@ -55,12 +55,14 @@ __attribute__((weak, noinline)) void *assay_thread_exit(void *result, int stack_
 #else
 #define ASSAY_FUNCTION __func__
 #endif
-// An inlined function would have its caller's mark. clang inlines none that uses a label's address, and this use makes no code.
+// An inlined function would have its caller's mark. clang inlines none that uses the address of a label that may be reached.
+// An annotation makes no code, and hides its value from the optimiser. Every `goto *` seems to lead to the label, so nothing
+// follows it, and its address is taken within a type, where clang does not look for jumps past an initialisation.
 #define pthread_exit(result) \
     do { \
         __label__ assay_label; \
-    assay_label: \
-        (void)__builtin_annotation(__extension__(long)&&assay_label, ""); \
+        (void)__extension__(char (*)[__builtin_annotation((long)&&assay_label, "")])0; \
+        if (__builtin_annotation(0, "")) assay_label: __builtin_trap(); \
         return assay_thread_exit((void *)(result), assay_stack_mark(), ASSAY_FUNCTION); \
     } while (0)
 

@@ -396,14 +396,17 @@ fn a_command_that_chooses_each_samples_task_may_not_print() {
     run("", "'/out'").unwrap();
 }
 
-/// Expected to fail: journal/bugs/pthread-exit-beside-computed-goto.md.
 #[test]
-#[should_panic(expected = "indirect goto")]
-fn known_bug_a_function_with_a_computed_goto_may_call_pthread_exit() {
-    let dir = tempfile::tempdir().unwrap();
-    let source = r#"#include <pthread.h>
-        void *run(void *with) { static void *to[] = {&&a, &&b}; goto *to[!with]; a: with = 0; b: void *r = with; pthread_exit(r); }"#;
-    fs::write(dir.path().join("m.cc"), source).unwrap();
-    let built = Command::new(CC).args(["-c", "m.cc"]).current_dir(&dir).output().unwrap();
-    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+fn a_function_with_a_computed_goto_may_call_pthread_exit() {
+    let functions = r#"void *run(void *with) {
+        static void *to[] = {&&a, &&b}; int bytes = 3; goto *to[!with];
+        a: bytes = 5; b: { void *result = with; char text[bytes]; snprintf(text, bytes, "done"), puts(text); pthread_exit(result); } }"#;
+    let body =
+        "pthread_t thread; pthread_create(&thread, 0, run, 0), pthread_create(&thread, 0, run, &thread);";
+    for flags in [["-x", "c", "-O0"], ["-x", "c", "-O2"], ["-x", "c++", "-O0"], ["-x", "c++", "-O2"]] {
+        assert_eq!(
+            run_built(&flags, (functions, body), &[], assay_sandbox::VERSION).unwrap()[0],
+            "do\ndone\n"
+        );
+    }
 }
