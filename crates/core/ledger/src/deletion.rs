@@ -208,6 +208,7 @@ impl Ledger {
             self.edits.taken_up.remove(&id);
         }
         self.forget_reader(id);
+        self.added.input_versions.remove(&id);
         if !is_deleted {
             self.undeleted.insert(id);
         }

@@ -9,9 +9,10 @@ mod snapshot;
 
 use std::sync::Arc;
 
+use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_protocol::{AttemptKind, FORMATS, OLDEST_WRITTEN_FORMAT};
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
@@ -82,6 +83,8 @@ pub(crate) struct AddedIn6 {
     pub copied_inputs: CopiedInputs,
     /// See [`Ledger::may_have_older_reader`].
     pub older_readers: OrdSet<JobId>,
+    /// See [`Ledger::input_version`].
+    pub input_versions: OrdMap<JobId, Hash>,
     pub standings: crate::standing::Standings,
 }
 

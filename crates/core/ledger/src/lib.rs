@@ -25,6 +25,7 @@ mod early;
 mod format;
 mod format_3_pause;
 mod handover;
+mod input_versions;
 mod intake;
 mod invariants;
 mod job;

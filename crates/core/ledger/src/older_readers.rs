@@ -25,7 +25,8 @@ impl Ledger {
     /// A job that has just been acknowledged has the records of its datasets.
     pub(crate) fn inherit_older_reader(&mut self, job: JobId) {
         let includes = &self.closed_input(job).expect("the job was acknowledged").includes;
-        if includes.iter().any(|id| self.added.older_readers.contains(id)) {
+        let copied = self.added.copied_inputs.get(&job).into_iter().flatten();
+        if includes.iter().chain(copied).any(|id| self.added.older_readers.contains(id)) {
             self.added.older_readers.insert(job);
         }
     }

@@ -108,6 +108,8 @@ pub enum Action {
     NoteCopied(JobId, Vec<DatasetName>),
     /// Notes that a client with [an older reader](Ledger::may_have_older_reader) is about to add to an upload.
     NoteOlderReader(JobId),
+    /// Notes the [version](Ledger::input_version) of an upload's input.
+    NoteInputVersion(JobId, Hash),
 }
 
 impl Action {
@@ -354,7 +356,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
-            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) => None,
+            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::NoteInputVersion(..) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
@@ -414,6 +416,7 @@ impl Ledger {
             Action::KeepUpload(id) => return self.keep_input(id),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
+            Action::NoteInputVersion(upload, version) => return self.note_input_version(upload, version),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),

@@ -46,8 +46,15 @@ pub struct UploadRoom {
     /// The datasets that are read back and uploaded again. They do not expire until a period after the job's end.
     #[schema(value_type = Vec<String>)]
     pub copied_datasets: Vec<DatasetName>,
+    /// Any hash that changes whenever the input does. It is kept with the key, and shown in its [`KeyUse`].
+    #[schema(value_type = Option<String>)]
+    pub input_version: Option<Hash>,
     /// Whether the input is to stay as a dataset when the job ends.
     pub keep_input: bool,
+    /// The job that the key has made, if the caller has found that this request is the same. If that job has kept its input, the
+    /// fingerprints are not compared.
+    #[schema(value_type = Option<String>)]
+    pub repeats_job: Option<JobId>,
     /// About how much will be uploaded. That much is granted at once, and any more part by part.
     pub input_bytes: u64,
     /// The room to claim for the result. By default, the grid estimates it.
@@ -96,6 +103,14 @@ pub struct KeyUse {
     /// Whether the grid knows that no release before 0.6.0 read any of them. Those read some files otherwise.
     #[serde(default)]
     pub read_as_today: bool,
+    /// The `input_version` with which the upload was opened, if the grid has noted one.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub input_version: Option<Hash>,
+    /// The root of the job's parts. It is null for an open upload.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub submitted_input: Option<Hash>,
 }
 
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.
@@ -233,6 +248,9 @@ pub struct UploadSources {
     pub upload: Upload,
     /// For each source, its parts if it has finished, and otherwise null.
     pub sources: Vec<Option<SourceParts>>,
+    /// As in a [`KeyUse`].
+    #[serde(default)]
+    pub read_as_today: bool,
 }
 
 /// The parts of a source that has finished.

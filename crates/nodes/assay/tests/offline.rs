@@ -167,6 +167,16 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
 }
 
 #[test]
+fn equal_results_are_added_if_that_is_allowed() {
+    let shell = Shell::new();
+    let count = |words: &str| shell.run(&format!("reference --k 11 --min-count 1 --out {words}")).1;
+    assert_eq!(count("may reads.fa"), count("copy reads.fa"));
+    let (code, root, said) = shell.run("result merge --allow-repeats --out sum may copy");
+    assert!(code == 0 && root.starts_with("root "), "{said}");
+    assert!(count("both --allow-repeats reads.fa reads.fa").contains(root.trim()));
+}
+
+#[test]
 fn a_sum_of_results_that_share_reads_needs_to_be_allowed() {
     let shell = Shell::new();
     shell.write("june.fa", ">three\nCGTACGTTGCATT\n");

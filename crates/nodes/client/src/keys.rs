@@ -2,19 +2,25 @@
 //!
 //! The grid compares fingerprints, which also cover how a request was carried out: the order of files that are only counted, who
 //! fetched them, and how a release cut them. Where those differ, it is still the same request if it has the job's parameters, and
-//! each of its files is known to be one of the job's. What cannot be told is taken to differ.
+//! each of its files is known to be one of the job's: by its checksum, by its server's version, or by the parts that it gives. What
+//! cannot be told is taken to differ.
 
 pub(crate) mod older_reader;
 
 use std::collections::BTreeSet;
 
-use assay_api::KeyUse;
+use anyhow::{Context, bail};
+use assay_api::{KeyUse, NewUpload, UploadRoom, signed_url::without_signature};
+use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline, ProgramRef};
 use assay_program::{Catalog, InputSummary, Sha256};
 use assay_tidewater::Params;
+use indicatif::ProgressBar;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::{Client, Error, InputSource, JobRequest, plan::UNKNOWN_SIZE};
+use crate::{
+    Client, Error, InputSource, JobRequest, measured_input::MeasuredInput, plan::UNKNOWN_SIZE, upload::Cutter,
+};
 
 /// Added to the refusal of a request to keep an input, if its key's job has the same parameters and files.
 #[derive(Debug, thiserror::Error)]
@@ -62,18 +68,22 @@ impl Client {
         let Some(earlier) = self.known_key_use(&request.key).await? else { return Ok(None) };
         let draft = request.plan.draft(UNKNOWN_SIZE, self.fleet().await?);
         let is_alike = computes_the_same(&draft, &earlier.draft);
-        let Some(files) = earlier.files.filter(|_| is_alike && !request.input.has_pipes()) else {
+        let Some(files) = earlier.files.as_ref().filter(|_| is_alike && !request.input.has_pipes()) else {
             return Ok(None);
         };
-        let Some(mut theirs): Option<Vec<_>> = files.iter().map(ContentId::of).collect() else {
-            return Ok(None);
-        };
+        if self.has_same_versions(request, &draft, &earlier).await? {
+            return Ok(Some(earlier.id));
+        }
         let sizes = BTreeSet::from_iter(files.iter().map(|file| Some(file.bytes)));
         // Checksums take as long as reading the files.
         if request.input.local_files().iter().any(|file| !file.is_streamed() && !sizes.contains(&file.bytes))
         {
             return Ok(None);
         }
+        let Some(mut theirs): Option<Vec<_>> = files.iter().map(ContentId::of).collect() else {
+            let parts = root_of_parts(request, &earlier.draft, catalog).await;
+            return Ok((parts.is_some() && parts == earlier.submitted_input).then_some(earlier.id));
+        };
         let input = request.input.clone();
         let uploaded = tokio::task::spawn_blocking(move || content_ids(&input)).await??;
         let kept = request.datasets.iter().flat_map(|it| &it.files).map(ContentId::of);
@@ -90,6 +100,69 @@ impl Client {
         }
         Ok(Some(earlier.id))
     }
+
+    /// Fails unless the input of `job`, which has the same request, is still kept. A deletion may be on its way, and only an opening
+    /// that the ledger accepts overtakes that.
+    pub(crate) async fn keep_again(&self, request: &JobRequest, job: JobId) -> anyhow::Result<()> {
+        let opening = NewUpload {
+            key: request.key.clone(),
+            fingerprint: Hash::of_value("assay repeat", &job),
+            draft: request.plan.draft(UNKNOWN_SIZE, self.fleet().await?),
+            expected_bytes: 1,
+            sources: 0,
+            room: UploadRoom { keep_input: true, repeats_job: Some(job), ..Default::default() },
+        };
+        match self.open_upload(&opening).await {
+            Ok(found) if found.id == job => Ok(()),
+            Ok(opened) => {
+                // If this fails, the upload expires by itself.
+                _ = self.abandon_upload(opened.id).await;
+                bail!("job {job} has been deleted meanwhile. Run this command again")
+            }
+            Err(refusal @ Error::Refused(_)) => Err(refusal).context(CannotKeepAgain(job)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether the request's URLs stand for the very files that today's reader has read for the `earlier` job.
+    async fn has_same_versions(
+        &self,
+        request: &JobRequest,
+        draft: &Pipeline,
+        earlier: &KeyUse,
+    ) -> Result<bool, Error> {
+        let theirs = earlier.input_version.filter(|_| earlier.read_as_today);
+        let (InputSource::Bucket(urls), Some(theirs)) = (&request.input, theirs) else { return Ok(false) };
+        let measured = MeasuredInput::Urls(urls, self.measure(urls).await?);
+        Ok(input_version(request, draft, &measured) == Some(theirs))
+    }
+}
+
+/// What stands for the contents of a request's URLs and datasets. `None` if it has no URLs, or if a server gives no version.
+pub(crate) fn input_version(request: &JobRequest, draft: &Pipeline, input: &MeasuredInput) -> Option<Hash> {
+    let MeasuredInput::Urls(_, found) = input else { return None };
+    if found.files.iter().any(|file| !file.version.is_known()) {
+        return None;
+    }
+    let mut files =
+        Vec::from_iter(found.files.iter().map(|file| {
+            (without_signature(&file.url), file.bytes, &file.version.tag, &file.version.modified)
+        }));
+    let mut datasets = Vec::from_iter(request.datasets.iter().map(|it| it.dataset.id));
+    if counts_kmers(draft) {
+        files.sort();
+        datasets.sort();
+    }
+    Some(Hash::of_value("assay input version", &(datasets, files)))
+}
+
+/// The root of the parts that the request's local files give under an earlier job's `draft`. `None` if they cannot be cut so.
+async fn root_of_parts(request: &JobRequest, draft: &Pipeline, catalog: &dyn Catalog) -> Option<Hash> {
+    let InputSource::Files(files) = &request.input else { return None };
+    let program = catalog.load(draft, request.plan.attachments()).ok()?;
+    let cutting = request.cutting(draft, &MeasuredInput::Files(files));
+    let cutter = Cutter::start(program, files, cutting, request.options, &ProgressBar::hidden());
+    request.root_of(cutter).await.ok()
 }
 
 /// A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.

@@ -1,6 +1,7 @@
 //! What is known of an input before it is uploaded.
 
 use assay_api::{Submission, notary::Measured, signed_url::without_signature};
+use assay_program::{shown_name, stem_and_ending};
 
 use crate::{Error, LocalFile, plan::InputSample};
 
@@ -26,6 +27,23 @@ impl MeasuredInput<'_> {
         }
     }
 
+    /// The size of the files that are text, compressed or not. The others may be BAM, which can be nearly all tags.
+    pub fn text_bytes(&self) -> u64 {
+        let if_text = |name: &str, head: &[u8], bytes: Option<u64>| bytes.filter(|_| !may_be_bam(name, head));
+        match self {
+            Self::Files(files) => files
+                .iter()
+                .filter_map(|file| if_text(&file.input_file().name, &file.head, file.bytes))
+                .fold(0, u64::saturating_add),
+            Self::Urls(_, measured) => measured
+                .files
+                .iter()
+                .map(|file| (shown_name(&file.url), file.bytes))
+                .filter_map(|(name, bytes)| if_text(&name, &guess_head(&name), bytes))
+                .fold(0, u64::saturating_add),
+        }
+    }
+
     pub fn samples(&self) -> Vec<InputSample> {
         match self {
             Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
@@ -39,7 +57,13 @@ impl MeasuredInput<'_> {
     }
 }
 
-/// Only the widths of the plan depend on this guess. The format itself is told by content.
+/// BAM begins as gzip does, but is not named as a compressed file is.
+fn may_be_bam(name: &str, head: &[u8]) -> bool {
+    let (stem, ending) = stem_and_ending(name);
+    head == [0x1f] && (ending.is_empty() || stem.as_encoded_bytes().ends_with(b".bam"))
+}
+
+/// Only the plan depends on this guess. The format itself is told by content.
 pub(crate) fn guess_head(url: &str) -> Vec<u8> {
     match url.rsplit('.').next() {
         Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2") => vec![0x1f],

@@ -125,7 +125,7 @@ impl Ancestry {
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
     pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>, allow_repeats: bool) -> anyhow::Result<Self> {
         for (at, input) in inputs.iter().enumerate() {
-            inputs[..at].iter().try_for_each(|earlier| earlier.check_beside(input, rule))?;
+            inputs[..at].iter().try_for_each(|earlier| earlier.check_beside(input, rule, allow_repeats))?;
         }
         if rule == MergeRule::Sum && !allow_repeats {
             check_reads_are_distinct(&inputs)?;
@@ -220,11 +220,11 @@ impl MergeInput {
         self.ancestry.summed.iter().copied().chain((!self.is_empty).then_some(self.parent.root))
     }
 
-    fn check_beside(&self, other: &Self, rule: MergeRule) -> anyhow::Result<()> {
+    fn check_beside(&self, other: &Self, rule: MergeRule, allow_repeats: bool) -> anyhow::Result<()> {
         let [name, other_name] = [self, other].map(|input| &input.parent.name);
         ensure!(
-            self.is_empty || self.parent.root != other.parent.root,
-            "{name} and {other_name} are the same result, given twice"
+            allow_repeats || self.is_empty || self.parent.root != other.parent.root,
+            "{name} and {other_name} are the same result, given twice. If that is meant, give --allow-repeats"
         );
         if rule != MergeRule::Sum {
             return Ok(());

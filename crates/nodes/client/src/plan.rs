@@ -74,8 +74,8 @@ pub trait JobPlanner: Send + Sync {
         file_bytes(input).saturating_add(self.attachments().iter().map(|piece| piece.name().bytes).sum())
     }
 
-    /// What the parts of these files take at least, however small they are declared to be.
-    fn bytes_despite_declaration(&self, _measured: &[InputSample]) -> u64 {
+    /// What the parts of so much text take at least, however small it is declared to be.
+    fn bytes_despite_declaration(&self, _text_bytes: u64) -> u64 {
         0
     }
 
@@ -278,9 +278,9 @@ impl JobPlanner for UserPipeline {
         serde_json::to_string(&self.draft.stages).expect("stages always serialize")
     }
 
-    /// Its records are stored whole. But a BAM file may be mostly tags, which are not, and it begins as gzip does.
-    fn bytes_despite_declaration(&self, measured: &[InputSample]) -> u64 {
-        file_bytes(&Vec::from_iter(measured.iter().filter(|(_, head)| *head != [0x1f]).cloned())) / 10 * 9
+    /// Its records are stored whole.
+    fn bytes_despite_declaration(&self, text_bytes: u64) -> u64 {
+        text_bytes / 10 * 9
     }
 
     fn attachments(&self) -> &[Piece] {

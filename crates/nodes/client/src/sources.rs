@@ -17,6 +17,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
     input::ReadOptions,
+    keys::older_reader::warn_of_older_reader,
     measured_input::MeasuredInput,
     plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_cutting, declared_sample, pipes},
     submit::is_conflict,
@@ -70,7 +71,7 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources } = match self.upload_sources(id).await {
+        let UploadSources { upload, sources, .. } = match self.upload_sources(id).await {
             Err(Error::Refused(_)) if self.status(id).await.is_ok() => {
                 bail!(
                     "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"
@@ -147,7 +148,7 @@ impl Client {
         name: Option<String>,
         allow_repeats: bool,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources } = match self.upload_sources(id).await {
+        let UploadSources { upload, sources, read_as_today } = match self.upload_sources(id).await {
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
                 return self.check_closed(id, problem).await;
             }
@@ -163,6 +164,9 @@ impl Client {
                 sources.len(),
                 unfinished.join(", ")
             );
+        }
+        if !read_as_today {
+            warn_of_older_reader(&format!("a source of job {id}"), &ProgressBar::hidden());
         }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));

@@ -25,7 +25,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
-    keys::{CannotKeepAgain, older_reader::warn_of_older_datasets},
+    keys::{input_version, older_reader::warn_of_older_datasets},
     measured_input::MeasuredInput,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats,
@@ -62,13 +62,18 @@ impl JobRequest {
     }
 
     /// The datasets that it reads where they lie, and those that are among its files.
-    fn all_datasets(&self) -> Vec<&DatasetContents> {
+    pub(crate) fn all_datasets(&self) -> Vec<&DatasetContents> {
         self.datasets.iter().chain(self.input.datasets()).collect()
     }
 
     /// All the parts that the job reads, in its order.
     pub(crate) fn arrange(&self, uploaded: Vec<PieceRef>) -> Vec<PieceRef> {
         self.plan.arrange(self.datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
+    }
+
+    /// The root of all those parts, with nothing uploaded.
+    pub(crate) async fn root_of(&self, cutter: Cutter) -> anyhow::Result<Hash> {
+        Ok(PieceTable(self.arrange(cutter.names().await?)).root().0)
     }
 
     /// The grid makes this check only for the datasets that it is told of.
@@ -111,7 +116,7 @@ impl JobRequest {
         }
     }
 
-    fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
+    pub(crate) fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
         let samples = self.samples(uploaded);
         match self.room.declared_bytes {
             Some(_) => self.plan.cutting_for_declared(draft, &samples, &uploaded.samples()),
@@ -142,8 +147,9 @@ impl Client {
         match Box::pin(self.open_and_complete(request, catalog, progress)).await {
             Err(refusal) if is_conflict(&refusal) => {
                 match self.job_of_same_request(request, catalog).await? {
-                    // Only the ledger can say that an input is kept, since a deletion may be on its way.
-                    Some(job) if request.room.keep_input => Err(refusal.context(CannotKeepAgain(job))),
+                    Some(job) if request.room.keep_input => {
+                        self.keep_again(request, job).await.map(|()| (job, true))
+                    }
                     Some(job) => Ok((job, true)),
                     None => Err(refusal),
                 }
@@ -172,7 +178,7 @@ impl Client {
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
         draft.program.version = versions_max.fold(draft.program.version, u32::min);
         request.check_can_recut(&draft, catalog)?;
-        warn_of_older_datasets(request, &draft, progress);
+        warn_of_older_datasets(request, progress);
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -184,14 +190,16 @@ impl Client {
         let attached_bytes = plan.likely_stored_bytes(&[]);
         if pipes(&samples) == 0 {
             let bytes = plan.likely_stored_bytes(&uploaded) - attached_bytes;
-            let bytes = bytes.max(plan.bytes_despite_declaration(&measured.samples()));
+            let bytes = bytes.max(plan.bytes_despite_declaration(measured.text_bytes()));
             check_size(&draft, request.cutting(&draft, &measured), bytes, fleet)?;
         }
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
             copied_datasets: request.input.datasets().map(|it| it.dataset.id).collect(),
+            input_version: input_version(request, &draft, &measured),
             keep_input: request.room.keep_input,
+            repeats_job: None,
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
         };
@@ -318,8 +326,7 @@ impl Client {
                 }
             };
             let cutter = Cutter::start(program, files, cutting, *options, progress);
-            let parts = PieceTable(request.arrange(cutter.names().await?));
-            ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
+            ensure!(request.root_of(cutter).await? == submitted, key_reused(key, upload.id));
             return Ok(());
         }
 

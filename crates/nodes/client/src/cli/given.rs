@@ -42,9 +42,7 @@ impl GivenInput {
     /// The sheet's files are the input, unless a dataset is.
     pub fn with_sheet(self, path: &Path) -> anyhow::Result<Self> {
         let mut sheet = SampleSheet::read(path)?;
-        let spell_out = |cell: PathBuf| {
-            Ok((cell.clone().into(), expand_lists_from(&[cell], &|line| beside_sheet(path, line))?))
-        };
+        let spell_out = |cell: PathBuf| Ok((cell.clone().into(), expand_cells(path, &[cell])?));
         let lists = sheet.files().into_iter().map(spell_out).collect::<anyhow::Result<_>>()?;
         let files = expand_sheet(&mut sheet, &lists)?;
         dataset::refuse_among(&files)?;
@@ -139,6 +137,11 @@ impl GivenInput {
         };
         Ok(())
     }
+}
+
+/// The files that these cells of a sheet name, themselves or through lists.
+pub(super) fn expand_cells(sheet: &Path, cells: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    expand_lists_from(cells, &|line| beside_sheet(sheet, line))
 }
 
 /// Returns the sheet's files.

@@ -31,7 +31,7 @@ pub struct Merge {
     /// Keep only k-mers with at least this merged count. Above 1, nothing can be added to the result later
     #[arg(long, value_name = "M", default_value = "1")]
     min_count: NonZero<u64>,
-    /// Add results even if some of their counts are of the same file. Without this, such a sum is refused
+    /// Merge two folders that hold equal results, and add results that have counts of the same file. Without this, both are refused
     #[arg(long)]
     allow_repeats: bool,
     #[command(flatten)]

@@ -51,18 +51,29 @@ impl Client {
             room: UploadRoom { input_bytes, result_bytes: Some(0), ..Default::default() },
         };
         let reading = async {
-            let scratch = when_admitted(progress, || self.open_upload(&opening)).await?;
-            let uploader = Uploader::new(self, &scratch, progress);
-            let saved = async {
-                uploader.attach(plan.attachments(), plan.stored_sides()).await?;
-                uploader
-                    .save_input(input, program, cutting, ReadOptions { checksums: false, ..*options })
-                    .await
+            loop {
+                let scratch = when_admitted(progress, || self.open_upload(&opening)).await?;
+                let uploader = Uploader::new(self, &scratch, progress);
+                let saved = async {
+                    uploader.attach(plan.attachments(), plan.stored_sides()).await?;
+                    let options = ReadOptions { checksums: false, ..*options };
+                    uploader.save_input(input, program.clone(), cutting, options).await
+                }
+                .await;
+                // Repeats of one job share this upload, and the first to finish gives it up under the others.
+                if saved.is_err()
+                    && self
+                        .key_use(&opening.key)
+                        .await
+                        .is_ok_and(|now| now.is_none_or(|it| it.id != scratch.id))
+                {
+                    progress.reset();
+                    continue;
+                }
+                // If this fails, the upload expires by itself.
+                _ = self.abandon_upload(scratch.id).await;
+                break saved;
             }
-            .await;
-            // If this fails, the upload expires by itself.
-            _ = self.abandon_upload(scratch.id).await;
-            saved
         };
         let (acks, _) = reading.await.with_context(|| {
             format!("{doubt} (see `assay job status {id}`), and they cannot be read again")
@@ -123,14 +134,17 @@ impl Client {
     }
 }
 
-/// A dataset for k-mers has only packed bases, in which no misreading can be seen. Nor can it be refused, since most are sound.
-pub(crate) fn warn_of_older_datasets(request: &JobRequest, draft: &Pipeline, progress: &ProgressBar) {
-    for contents in request.datasets.iter().filter(|it| counts_kmers(draft) && !it.read_as_today) {
-        let warning = format!(
-            "dataset {} may have been read by release 0.5.0 or earlier. If so, and if it was FASTA with comment lines, or Phred+64 \
-             under --min-quality, its counts are wrong: submit its files again",
-            contents.dataset.id
-        );
-        warn(progress, &warning);
+pub(crate) fn warn_of_older_datasets(request: &JobRequest, progress: &ProgressBar) {
+    for contents in request.all_datasets().into_iter().filter(|it| !it.read_as_today) {
+        warn_of_older_reader(&format!("dataset {}", contents.dataset.id), progress);
     }
+}
+
+/// No misreading can be seen in stored parts. Nor can they be refused, since most are sound.
+pub(crate) fn warn_of_older_reader(input: &str, progress: &ProgressBar) {
+    let warning = format!(
+        "{input} may have been read by release 0.5.0 or earlier. If so, and if it was FASTA with comment lines, or Phred+64 \
+         under --min-quality, this job's result is wrong: submit its files again"
+    );
+    warn(progress, &warning);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use assay_api::{notary::RemoteFile, signed_url::without_signature};
-use assay_program::shown_name;
+use assay_program::{shown_name, stem_and_ending};
 use percent_encoding::percent_decode_str;
 use reqwest::Url;
 
@@ -18,14 +18,19 @@ struct Spelling<'a> {
     parameters: BTreeSet<(String, String)>,
 }
 
-/// Refuses two files whose names differ only as those of one object do, unless their sizes or versions tell them apart.
+/// Refuses two files whose names differ only as those of one object do, unless their sizes or versions tell them apart. So it
+/// does two whose URLs differ only in a compressor's ending, since nothing shows that they are not a file and its copy.
 pub(crate) fn check_spellings(files: &[RemoteFile]) -> anyhow::Result<()> {
-    let mut seen = BTreeMap::<_, Vec<Spelling>>::new();
-    for new in files.iter().filter(|file| file.bytes != Some(0)).filter_map(Spelling::of) {
+    let spellings =
+        Vec::from_iter(files.iter().filter(|file| file.bytes != Some(0)).filter_map(Spelling::of));
+    let (mut seen, mut unpacked) = (BTreeMap::<_, Vec<&Spelling>>::new(), BTreeMap::new());
+    for new in &spellings {
+        let copy =
+            unpacked.insert((new.unpacked_place(), &new.parameters), new).filter(|it| it.place != new.place);
         let last_name = Vec::from_iter(percent_decode_str(new.place.rsplit('/').next().unwrap_or_default()));
         let namesakes = seen.entry((new.file.bytes, last_name)).or_default();
-        if let Some(first) = namesakes.iter().find(|first| first.may_be(&new)) {
-            let [name, other] = [first, &new].map(|it| shown_name(&it.file.url));
+        if let Some(first) = namesakes.iter().copied().find(|first| first.may_be(new)).or(copy) {
+            let [name, other] = [first, new].map(|it| shown_name(&it.file.url));
             bail!("{name} and {other} seem to be one file, which is given more than once. {ADVICE}");
         }
         namesakes.push(new);
@@ -45,6 +50,14 @@ impl<'a> Spelling<'a> {
             place: shown_name(url.as_str()),
             parameters: url.query_pairs().into_owned().collect(),
         })
+    }
+
+    /// Its place without its compressor's ending.
+    fn unpacked_place(&self) -> &str {
+        match stem_and_ending(&self.place).1.to_str().filter(|ending| !ending.is_empty()) {
+            Some(ending) => self.place.strip_suffix(&format!(".{ending}")).unwrap_or(&self.place),
+            None => &self.place,
+        }
     }
 
     /// `?id=1` and `?id=2` are two files, but `?download=1` adds nothing to a name.

@@ -51,7 +51,10 @@ pub async fn open(
     let version = earlier.unwrap_or(&draft).program.version;
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
-    let copied = room.copied_datasets.clone();
+    let (copied, input_version) = (room.copied_datasets.clone(), room.input_version);
+    let repeated =
+        room.repeats_job.filter(|&id| submitter.ledger.id_of_key(&submitter.name, &key) == Some(id));
+    let repeated = repeated.and_then(|id| submitter.ledger.job(id)).filter(|job| job.dataset.is_some());
     let terms = terms(&submitter, &draft, room, shared.catalog.as_ref())?;
     let fingerprint = match (&terms.datasets[..], terms.keeps_input) {
         ([], false) => fingerprint,
@@ -64,7 +67,7 @@ pub async fn open(
         job: fresh,
         owner: submitter.name.clone(),
         key,
-        fingerprint,
+        fingerprint: repeated.map_or(fingerprint, |job| job.fingerprint),
         draft: draft.clone(),
         opened: unix_time(),
         expected_bytes,
@@ -77,6 +80,9 @@ pub async fn open(
     };
     if !copied.is_empty() && submitter.ledger.format() >= 6 {
         submitter.untagged().order(&shared, Action::NoteCopied(id, copied)).await?;
+    }
+    if let Some(version) = input_version.filter(|_| submitter.ledger.format() >= 6) {
+        submitter.untagged().order(&shared, Action::NoteInputVersion(id, version)).await?;
     }
     older_clients::note(&shared, &submitter, id, &headers).await?;
     let (draft, submitted_input, early) = if id == fresh {

@@ -26,5 +26,7 @@ fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<Key
         draft: ledger.draft_of_key(name, key)?.clone(),
         files: job.filter(|job| job.inputs.len() as u64 == job.input_files).map(|job| job.inputs.to_vec()),
         read_as_today: !ledger.may_have_older_reader(id),
+        input_version: ledger.input_version(id),
+        submitted_input: job.map(|job| job.input.hash),
     })
 }

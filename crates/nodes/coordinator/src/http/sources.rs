@@ -50,6 +50,7 @@ pub async fn list(
     let sources = sources.map(|parts| parts.map(|parts| SourceParts { parts })).collect();
     let admission = admission(&shared, id, Access::Upload, submitter.holder(&upload.owner))?;
     Ok(Json(UploadSources {
+        read_as_today: !submitter.ledger.may_have_older_reader(id),
         upload: assay_api::Upload {
             id,
             draft,

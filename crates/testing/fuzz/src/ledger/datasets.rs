@@ -38,6 +38,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     history.apply(Command::MeasuredAt(measure.into(), DiskFacts { site: notary, empty_bytes: 1 << 31 }));
     history.order(Action::NoteCopied(JobId(5), vec![kept]));
     history.order(Action::NoteOlderReader(JobId(5)));
+    history.order(Action::NoteInputVersion(JobId(5), Hash::of(b"")));
     let [ledgers_copied, ledgers_due, stores_due] = Default::default();
     history.order(Action::BeginBackup(Backup {
         id: 1,

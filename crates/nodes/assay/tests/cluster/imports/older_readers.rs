@@ -1,6 +1,19 @@
 //! Repeating an import that an earlier release may have read otherwise.
 
+use std::sync::mpsc;
+
 use super::*;
+
+fn open_upload(cluster: &Cluster) -> assay_dataflow::JobId {
+    block_on(cluster.client().quotas()).unwrap().into_iter().flat_map(|it| it.uploads).next().unwrap()
+}
+
+fn begin_as_0_5_0(site: &Site, cluster: &Cluster, request: &[&str]) {
+    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+    refusal(cluster, request);
+    crate::input::take_up_as_0_5_0(cluster, open_upload(cluster));
+    site.set(|_, _| {});
+}
 
 /// The site's files never change their version. So other bytes stand for what another reader makes of the same ones.
 #[test]
@@ -8,10 +21,7 @@ fn a_key_that_an_older_client_has_used_finds_its_job_only_if_the_urls_give_the_s
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     let [url, _] = site.urls();
     let [old, new] = ["old", "new"].map(|key| ["--key", key, &url]);
-    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
-    refusal(&cluster, &old);
-    let upload = block_on(cluster.client().quotas()).unwrap().into_iter().flat_map(|it| it.uploads).next();
-    crate::input::take_up_as_0_5_0(&cluster, upload.unwrap());
+    begin_as_0_5_0(&site, &cluster, &old);
 
     let downloads = site.set_for_downloads(|_, _| {});
     for (request, is_read_again) in [(old, true), (new, false)] {
@@ -25,4 +35,23 @@ fn a_key_that_an_older_client_has_used_finds_its_job_only_if_the_urls_give_the_s
     }
     let said = refusal(&cluster, &old);
     assert!(said.contains("they give other parts today") && open_uploads(&cluster) == 0, "{said}");
+}
+
+#[test]
+fn a_second_reading_outlasts_a_twin_that_gives_up_their_upload() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    let request = ["--key", "old", "s3://lab/reads.fq"];
+    begin_as_0_5_0(&site, &cluster, &request);
+    let job = cluster.submit(&request).unwrap();
+    let (go_on, held) = mpsc::channel::<()>();
+    let downloads = site.set_for_downloads(move |_, _| _ = held.recv());
+    let repeat = cluster.command(["job", "submit"]).args(request).stdout(Stdio::piped()).spawn().unwrap();
+    until("the second reading", Duration::from_secs(180), || {
+        anyhow::Ok((downloads.load(Relaxed) > 0).then_some(()))
+    })
+    .unwrap();
+    block_on(cluster.client().abandon_upload(open_upload(&cluster))).unwrap();
+    drop(go_on);
+    let printed = String::from_utf8(repeat.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!((printed.trim(), open_uploads(&cluster)), (&*job.to_string(), 0));
 }

@@ -23,7 +23,7 @@ use crate::{
     cli::{
         connect::GridArgs,
         dataset,
-        given::GivenInput,
+        given::{GivenInput, expand_cells},
         output::{Printer, unless_reader_left},
         pipeline::SheetArgs,
         show,
@@ -80,10 +80,11 @@ impl Submit {
         self.kmer_planner()?;
         let names =
             sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
-        let inputs = self.check_files(&sheet, grid).await.with_context(|| path.display().to_string())?;
+        let inputs =
+            self.check_files((&sheet, path), grid).await.with_context(|| path.display().to_string())?;
         let (mut jobs, mut doubted) = (Vec::new(), Vec::new());
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload = self.count_sample(grid, catalog, &name, files, &input).await;
+            let upload = self.count_sample(grid, catalog, &name, (path, files), &input).await;
             let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
                 Err(refusal) if refusal.is::<KeyInUse>() => {
                     doubted.push(format!("{refusal:#}"));
@@ -118,7 +119,11 @@ impl Submit {
     }
 
     /// Refuses, before anything is uploaded, what would stop a later sample or spoil a comparison. Returns each sample's input.
-    async fn check_files(&self, sheet: &SampleSheet, grid: &GridArgs) -> anyhow::Result<Vec<InputSource>> {
+    async fn check_files(
+        &self,
+        (sheet, path): (&SampleSheet, &Path),
+        grid: &GridArgs,
+    ) -> anyhow::Result<Vec<InputSource>> {
         ensure!(!sheet.files().is_empty(), "it needs a column \"file\"");
         if let Some((column, file)) = sheet.unread_files().next() {
             bail!(
@@ -128,7 +133,7 @@ impl Submit {
         }
         let (mut inputs, mut local, mut urls) = (Vec::new(), Vec::new(), Vec::new());
         for (_, files) in sheet.samples() {
-            let mut given = GivenInput::of_files(files)?;
+            let mut given = GivenInput::of_files(&expand_cells(path, files)?)?;
             dataset::refuse_among(&given.names)?;
             let input = given.inspect(grid, None).await?;
             for name in given.names {
@@ -163,7 +168,7 @@ impl Submit {
         grid: &GridArgs,
         catalog: &dyn Catalog,
         name: &str,
-        rows: &[PathBuf],
+        (sheet, cells): (&Path, &[PathBuf]),
         input: &InputSource,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
@@ -172,12 +177,20 @@ impl Submit {
             let files: Vec<_> = files.iter().map(|file| describe(file)).collect();
             Hash::of_value("assay sample", &(&self.key, name, files, params, &choices)).to_string()
         };
-        let mut sorted = rows.to_vec();
-        sorted.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
-        let bare: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
-        let by_names =
-            Hash::of_value("assay sample in any folder", &(&self.key, name, bare, params)).to_string();
-        let keys = [by_paths(rows), by_paths(&sorted), by_names];
+        let keys_of = |rows: &[PathBuf]| {
+            let mut sorted = rows.to_vec();
+            sorted.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
+            let bare: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
+            let by_names =
+                Hash::of_value("assay sample in any folder", &(&self.key, name, bare, params)).to_string();
+            ([by_paths(rows), by_paths(&sorted), by_names], sorted)
+        };
+        let mut rows = &expand_cells(sheet, cells)?[..];
+        // Releases before 0.7.0 made the keys of a list's own name.
+        if rows != cells && choose_key(&client, &keys_of(cells).0).await?.1.is_some() {
+            rows = cells;
+        }
+        let (keys, sorted) = keys_of(rows);
         let (key, earlier) = choose_key(&client, &keys).await?;
         let as_before = match earlier.filter(|earlier| earlier.files.is_some()) {
             Some(job) => {
@@ -187,7 +200,7 @@ impl Submit {
         };
         let upload = async |key: &String, planner| {
             let identity = Identity { key: key.clone(), name: Some(name.into()), resume: RESUME.into() };
-            let files = if *key == keys[0] { rows } else { &sorted };
+            let files = &expand_cells(sheet, if *key == keys[0] { rows } else { &sorted })?;
             Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity)).await
         };
         let outcome = match upload(key, as_before).await {

@@ -200,24 +200,101 @@ fn a_sample_whose_dataset_was_deleted_is_not_counted_again_and_holds_up_no_other
     assert_eq!(scene.job_count(), 2);
 }
 
-/// Expected to fail: journal/bugs/repeat-known-only-by-fingerprint.md.
 #[test]
-#[should_panic(expected = "this key was used for other input")]
-fn known_bug_a_key_finds_its_job_on_urls_with_other_widths() {
+fn a_key_finds_its_job_on_urls_with_other_widths_unless_a_file_has_changed() {
     let scene = Scene::new(1);
-    let submit = "assay job submit --key march s3://lab/a.fq";
-    assert_eq!(scene.run(submit), scene.run(&format!("{submit} --mappers 2")));
+    let counted = scene.job("--key counted s3://lab/{a,b}.fq").id;
+    for same in ["--mappers 2 s3://lab/{a,b}.fq", "--reducers 3 --input-size 1MB s3://lab/{b,a}.fq"] {
+        assert_eq!(scene.job(&format!("--key counted {same}")).id, counted);
+    }
+    let with_dataset = format!("{} s3://lab/{{a,b}}.fq", scene.keep("c.fq"));
+    for other in
+        ["s3://lab/a.fq", "--k 21 s3://lab/{a,b}.fq", "--allow-repeats s3://lab/{a,a,b}.fq", &with_dataset]
+    {
+        scene.expect_refusal(&format!("--key counted {other}"), "choose another key");
+    }
+    let shown = scene.job("--key shown --pipeline show s3://lab/{a,b}.fq").id;
+    assert_eq!(scene.job("--key shown --pipeline show --input-size 1kB s3://lab/{a,b}.fq").id, shown);
+    scene.expect_refusal("--key shown --pipeline show s3://lab/{b,a}.fq", "choose another key");
+
+    scene.run("cp c.fq b.fq; touch -d tomorrow b.fq");
+    scene.expect_refusal("--key counted --mappers 2 s3://lab/{a,b}.fq", "choose another key");
 }
 
-/// Expected to fail: journal/bugs/repeat-known-only-by-fingerprint.md.
 #[test]
-#[should_panic(expected = "a second job")]
-fn known_bug_a_sample_without_checksums_is_not_counted_again_once_its_dataset_is_deleted() {
+fn a_sample_without_checksums_is_not_counted_again_once_its_dataset_is_deleted() {
     let scene = Scene::new(1);
-    let submit = "assay job submit --wait --no-checksums --keep-input --samples sheet.csv";
+    let submit = "assay job submit --wait --min-count 1 --no-checksums --keep-input --samples sheet.csv";
     scene.write("sheet.csv", "sample,file\nann,a.fq\n");
     let ann = scene.run(submit).strip_prefix("ann\t").unwrap().parse().unwrap();
     scene.run(&format!("assay dataset delete {}", scene.cluster.status(ann).unwrap().dataset.unwrap()));
-    _ = scene.bash(submit).succeed();
-    assert_eq!(scene.job_count(), 1, "a second job");
+    let said = scene.bash(submit).succeed().unwrap_err().to_string();
+    assert!(said.contains("whose dataset has been deleted") && scene.job_count() == 1, "{said}");
+    assert_eq!(scene.run(&submit.replace("--keep-input", "--mappers 2")), format!("ann\t{ann}"));
+
+    let changed =
+        scene.run(&format!("cp b.fq a.fq; {submit}")).strip_prefix("ann\t").unwrap().parse().unwrap();
+    assert_eq!(scene.cluster.status(changed).unwrap().root, scene.reference("--min-count 1 b.fq"));
+}
+
+#[test]
+fn a_sample_that_keeps_its_input_finds_its_job_with_other_widths() {
+    let scene = Scene::new(1);
+    let submit = "assay job submit --wait --keep-input --samples sheet.csv";
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,s3://lab/b.fq\n");
+    assert_eq!(scene.run(submit), scene.run(&format!("{submit} --mappers 2")));
+}
+
+#[test]
+fn a_sample_with_a_list_has_one_job_of_the_files_beside_its_sheet() {
+    let scene = Scene::new(1);
+    scene.run("mkdir study; cat b.fq c.fq > study/a.fq; echo a.fq > study/lanes");
+    scene.write("study/s.csv", "sample,file\nann,@lanes\n");
+    let first = scene.run("assay job submit --wait --samples study/s.csv");
+    let ann = first.strip_prefix("ann\t").unwrap().parse().unwrap();
+    assert_eq!(scene.cluster.status(ann).unwrap().root, scene.reference("study/a.fq"));
+    assert_ne!(scene.reference("a.fq"), scene.reference("study/a.fq"));
+    for sheet in ["s.csv", "./s.csv"] {
+        assert_eq!(scene.run(&format!("cd study; assay job submit --samples {sheet}")), first);
+    }
+
+    let of_0_5_0 = (None::<String>, "bo", vec![("@lanes", None::<u64>)], (31u32, 2u64), "[None, None, None]");
+    let bo = scene.job(&format!("--key {} b.fq", Hash::of_value("assay sample", &of_0_5_0))).id;
+    scene.write("study/s.csv", "sample,file\nbo,@lanes\n");
+    assert_eq!(scene.run("cd study; assay job submit --samples s.csv"), format!("bo\t{bo}"));
+}
+
+#[test]
+fn closing_a_job_warns_of_sources_that_an_earlier_release_may_have_read() {
+    let scene = Scene::new(1);
+    for is_doubted in [true, false] {
+        let id = scene.run("assay job open --sources 1");
+        if is_doubted {
+            take_up_as_0_5_0(&scene.cluster, &id);
+        }
+        let said = scene.run(&format!("assay job add {id} --source 0 a.fq && assay job close {id} 2>&1"));
+        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{said}");
+    }
+}
+
+#[test]
+fn a_pipeline_is_warned_of_a_doubted_dataset_and_of_any_copy_of_it() {
+    let scene = Scene::new(1);
+    let piped = "assay job submit --key old --keep-input --wait --pipeline show -";
+    scene.bash(&format!("head -n 2 a.fq | {piped}")).succeed().unwrap_err();
+    let upload = block_on(scene.cluster.client().quotas())
+        .unwrap()
+        .into_iter()
+        .flat_map(|it| it.uploads)
+        .next()
+        .unwrap();
+    take_up_as_0_5_0(&scene.cluster, upload);
+    scene.run(&format!("cat a.fq | {piped}"));
+    let old = format!("dataset:{}", scene.cluster.status(upload).unwrap().dataset.unwrap());
+    let beside = format!("{old} b.fq");
+    let [copy, new] = [&beside, "c.fq"].map(|input| scene.keep(&format!("--pipeline show {input}")));
+    for (input, is_doubted) in [(old, true), (beside, true), (copy, true), (new, false)] {
+        let said = scene.run(&format!("assay job submit --pipeline show {input} 2>&1"));
+        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{input}: {said}");
+    }
 }

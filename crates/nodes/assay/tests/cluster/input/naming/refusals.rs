@@ -98,4 +98,11 @@ fn a_pipelines_input_of_too_many_parts_is_refused_unread_however_small_it_is_dec
     let scene = Scene::new(1);
     scene.run("truncate -s 1G a.fq");
     scene.expect_refusal("--pipeline show --input-size 1kB a.fq", "parts that a job may have");
+    scene.run("gzip b.fq; truncate -s 100M b.fq.gz");
+    for packed in ["b.fq.gz", "s3://lab/b.fq.gz"] {
+        scene.expect_refusal(
+            &format!("--pipeline show --input-size 1kB {packed}"),
+            "parts that a job may have",
+        );
+    }
 }

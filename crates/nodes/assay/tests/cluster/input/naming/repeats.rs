@@ -61,11 +61,13 @@ fn a_file_beside_its_compressed_copy_is_refused() {
     let id = scene.run("gzip -k a.fq; gzip < c.fq > b.fq.gz; assay job open --sources 2");
     scene.run(&format!("assay job add {id} --source 0 a.fq b.fq"));
     scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,a.fq.gz\n");
+    scene.write("urls.csv", "sample,file\nann,s3://lab/a.fq\nbo,s3://lab/a.fq.gz\n");
     for twice in [
         "job submit a.fq a.fq.gz",
         "job submit --pipeline show --no-checksums a.fq a.fq.gz",
         "job submit 's3://lab/a.fq*'",
         "job submit --samples sheet.csv",
+        "job submit --samples urls.csv",
         "reference --out refused a.fq a.fq.gz",
         &format!("job add {id} --source 1 a.fq.gz"),
     ] {
