@@ -57,8 +57,11 @@ impl Ledger {
     /// The command that brings the ledger up to the `listed` standing, if it is behind. No list lifts a bar of the ledger's own.
     pub fn due_recall(&self, subject: &Barrable, listed: Standing) -> Option<Command> {
         let own = self.standing(subject)?;
-        let is_due = listed > own && (!own.is_barred || self.is_barred_by_list(subject));
-        is_due.then(|| Command::Recall(subject.clone(), listed))
+        // A backup from before a result's first publication must not hide it in a later backup.
+        let was_never_published = own.is_barred
+            && matches!(subject, Barrable::Result(_))
+            && !self.added.standings.contains_key(subject);
+        (listed > own && !was_never_published).then(|| Command::Recall(subject.clone(), listed))
     }
 
     fn standing(&self, subject: &Barrable) -> Option<Standing> {
@@ -112,10 +115,14 @@ impl Ledger {
             return Outcome::Stale;
         }
         let mut record = self.added.standings.get(&subject).cloned().unwrap_or_default();
+        let is_own_bar =
+            record.recalled.is_none() && self.standing(&subject).is_some_and(|own| own.is_barred);
         record.admissions = listed.admissions;
         if record.admitted_after == Some(self.cold_start_term()) {
             // What has been ordered since the ledger went back is later than any list.
             record.admissions = listed.admissions.saturating_add(1);
+        } else if is_own_bar {
+            // It stays, and with this count it outranks the list, so that it outlasts the next restore too.
         } else if listed.is_barred {
             record.recalled.get_or_insert_with(|| self.bar(&subject, changes));
         } else if let Some(Recalled::Suspended(pardon)) = record.recalled.take() {

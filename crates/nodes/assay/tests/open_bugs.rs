@@ -77,3 +77,28 @@ fn a_backup_keeps_a_claims_room() {
 fn nested_passes_on_small_notaries() {
     expect_failure("nested-passes-on-small-notaries", "has not ended");
 }
+
+#[test]
+fn new_disk_serves_before_recall() {
+    expect_failure("new-disk-serves-before-recall", "answered 200");
+}
+
+#[test]
+fn unpublished_before_activate_returns() {
+    expect_failure_after("0.6.0", "unpublished-before-activate-returns", "public=True");
+}
+
+#[test]
+fn activate_hides_published_result() {
+    expect_failure_after("0.6.0", "activate-hides-published-result", "public=False");
+}
+
+#[test]
+fn authority_replaced_by_older_release_returns() {
+    expect_failure_after("0.6.0", "authority-replaced-by-older-release-returns", "installed");
+}
+
+#[test]
+fn upgraded_host_has_no_spare() {
+    expect_failure_after("0.6.0", "upgraded-host-has-no-spare", "stays out");
+}

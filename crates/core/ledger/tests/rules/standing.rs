@@ -85,3 +85,15 @@ fn a_result_that_a_list_has_hidden_is_kept_until_somebody_unpublishes_it() {
     bar(&mut grid);
     assert_eq!(grid.apply(Command::Delete(JOB)), Outcome::Done);
 }
+
+#[test]
+fn a_bar_that_a_restore_has_brought_back_outlasts_the_next_restore() {
+    let mut grid = with_result();
+    let days = [admit, bar, admit].map(|order| order(&mut grid));
+    restore(&mut grid, &days[1]);
+    recall(&mut grid, &days[2]);
+    let latest = bar(&mut grid);
+    restore(&mut grid, &days[0]);
+    [&days[2], &latest].into_iter().for_each(|list| recall(&mut grid, list));
+    assert_eq!(are_barred(&grid), [true; 2]);
+}
