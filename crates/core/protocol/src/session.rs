@@ -300,10 +300,6 @@ pub enum ToRunner {
 pub const KEY_OF_ANOTHER_ACCOUNT: &str =
     "this worker's key belongs to another account than its new invitation, so it needs a new key";
 
-/// The text of [`ToRunner::Refused`] for a worker whose session another with the same key keeps taking.
-pub const KEY_IN_USE: &str =
-    "another PC is using this worker's key, as happens when its folder is copied, so it needs a new key";
-
 /// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.
 pub const UPLINK_TIMING: Duration = Duration::from_secs(2);
 /// The most that timing an uplink takes of a volunteer's data cap.

@@ -6,7 +6,6 @@
 //! - `capacity`: how many sessions there is room for.
 //! - `admission`: who may have a session.
 //! - `session`: one runner's connection, from its `Join` to its end.
-//! - `twins`: noticing that several PCs have one key.
 //! - `validation`: which messages a runner may send.
 //! - `rate_limit`: how many it may send.
 //! - `uplink`: keeping a link to whoever leads.
@@ -15,7 +14,6 @@ mod admission;
 mod capacity;
 mod rate_limit;
 mod session;
-mod twins;
 mod uplink;
 pub(crate) mod validation;
 
@@ -41,7 +39,6 @@ use self::{
     capacity::{Capacity, JOINS_MAX},
     rate_limit::MessageRateLimiters,
     session::{CloseReason, Session},
-    twins::Displacements,
 };
 use crate::{
     heartbeat::heartbeat_for,
@@ -63,7 +60,6 @@ pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
     rate_limiters: MessageRateLimiters,
-    displacements: Displacements,
     capacity: Capacity,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: RateLimiter,
@@ -86,7 +82,6 @@ impl Gateway {
             shared,
             sessions: Mutex::default(),
             rate_limiters: MessageRateLimiters::default(),
-            displacements: Displacements::new(),
             uplink: watch::Sender::new(None),
             inventory_pace: RateLimiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
             long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),

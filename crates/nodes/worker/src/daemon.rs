@@ -185,8 +185,7 @@ async fn answer_status(
 }
 
 fn needs_new_key(error: &anyhow::Error) -> bool {
-    let refusals = [assay_protocol::KEY_OF_ANOTHER_ACCOUNT, assay_protocol::KEY_IN_USE];
-    error.chain().any(|cause| refusals.iter().any(|it| cause.to_string().ends_with(it)))
+    error.chain().any(|cause| cause.to_string().ends_with(assay_protocol::KEY_OF_ANOTHER_ACCOUNT))
 }
 
 /// The local date.

@@ -55,8 +55,6 @@ const TIMED_FRAME_BYTES_MAX: usize = 2 << 20;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
-/// How long a displaced session stays open for its refusal to be read. The runner then closes it.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An admitted runner's connection to this gateway.
 pub(super) struct Session {
@@ -131,7 +129,7 @@ pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream
         Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
         () = session.report_silences(&gateway, id) => session.end(CloseReason::LeaseEnded),
         () = session.request_inventory_for_each_leader(&gateway) => {}
-        () = session.until_ended(&gateway) => {}
+        () = session.ended.notified() => {}
     }
     let ending = session.ending.get_or_init(|| CloseReason::Leaderless);
     tracing::debug!(%runner, %ending, "session ended");
@@ -219,17 +217,6 @@ impl Session {
     pub fn end(&self, ending: CloseReason) {
         let _ = self.ending.set(ending);
         self.ended.notify_one();
-    }
-
-    /// Waits for [`end`](Self::end). A worker that shares its key is then told so, or it would join again at once.
-    async fn until_ended(&self, gateway: &Gateway) {
-        self.ended.notified().await;
-        let is_displaced = matches!(self.ending.get(), Some(CloseReason::Displaced));
-        if is_displaced && !self.is_notary && gateway.displacements.count(self.runner) {
-            tracing::debug!(worker = %self.runner, "several PCs seem to have this key");
-            self.send(Outgoing::Frame(encode_frame(&ToRunner::Refused(assay_protocol::KEY_IN_USE.into()))));
-            tokio::time::sleep(REFUSAL_TIMEOUT).await;
-        }
     }
 
     /// `None` before the runner's inventory, and while it is silent.
