@@ -139,14 +139,25 @@ impl Ledger {
         };
         // With no measure from a job's time, any other program's file may be newer than the job.
         let before_outage = job.claim.promised_on.or_else(|| self.capacity_if_empty());
-        // An outage is to blame only if the whole result would have fitted without it.
-        let rest_bytes = if self.format() >= 6 { job.cautiously_projected_bytes(want) } else { 0 };
+        // A slight loss of room is to blame only if the whole result would have fitted without it. That is an estimate, which
+        // must fail no job that is within its grant, and none in a real outage.
+        let is_in_doubt = self.format() >= 6
+            && self.shortfall(None, job, want) > 0
+            && !self.has_lost_more_than_scratch(job);
+        let rest_bytes = if is_in_doubt { job.cautiously_projected_bytes(want) } else { 0 };
         Some(if !self.added.held.is_empty() && fits(self.stores.capacity(), 0) {
             RoomWait::Backup
         } else if fits(before_outage, rest_bytes) {
             RoomWait::ShrunkenStores
         } else {
             RoomWait::OtherJobs
+        })
+    }
+
+    /// Whether the stores have shrunk by more than a notary's scratch since the job was acknowledged.
+    fn has_lost_more_than_scratch(&self, job: &Job) -> bool {
+        job.claim.promised_on.zip(self.stores.capacity()).is_some_and(|(then, now)| {
+            now.spare(Footprint::default()) < then.spare(Footprint::new(0, then.scratch_bytes))
         })
     }
 

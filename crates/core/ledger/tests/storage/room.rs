@@ -238,6 +238,11 @@ fn a_job_that_may_have_fitted_before_a_disk_shrank_waits_although_one_file_is_hu
 }
 
 #[test]
+fn no_estimate_fails_a_job_whose_disk_another_program_has_filled() {
+    assert!(!fails_on_a_shrunken_disk(6, 370, &[30, 30, 30, 30, 1, 1]));
+}
+
+#[test]
 fn the_largest_output_on_the_largest_disk_overflows_no_grant() {
     let mut grid = Grid::in_format(5);
     grid.measure(u64::MAX);
