@@ -35,6 +35,7 @@ mod room;
 mod service;
 mod signing_keys;
 mod standings;
+mod store_lock;
 mod tables;
 mod tallies;
 mod tally_groups;

@@ -18,9 +18,10 @@ use assay_protocol::{Peer, Report};
 use assay_runner::{CLOCK_PATH, Limits, Membership, Runner, RunnerSetup};
 use assay_store::Store;
 use axum::{Router, routing::post};
+use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 
-use crate::{Config, NotaryRole, http, incoming, notary::Notary, owner};
+use crate::{Config, NotaryRole, http, incoming, notary::Notary, owner, store_lock::StoreLock};
 
 /// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
 const NODE_CONNECTIONS_MAX: usize = 8192;
@@ -35,7 +36,8 @@ pub struct NotaryNode {
     runner: Runner,
     services: JoinSet<()>,
     introducer: Introducer,
-    locks: (File, Option<File>),
+    dir_lock: File,
+    store_lock: Option<StoreLock>,
 }
 
 impl NotaryNode {
@@ -43,7 +45,9 @@ impl NotaryNode {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
-        let locks = (lock(&config.dir).with_context(unusable)?, lock_store(&config)?);
+        let dir_lock = lock(&config.dir).with_context(unusable)?;
+        let store_lock =
+            config.store.is_none().then(|| StoreLock::new(config.dir.join("store"))).transpose()?;
         let roster = &config.roster;
         let incarnation = crate::incarnation::of_folder(&config.dir).with_context(unusable)?;
         owner::claim(&config.dir, roster.first_key(), config.first_format).with_context(unusable)?;
@@ -124,7 +128,7 @@ impl NotaryNode {
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { notary, config, role, runner, services, introducer, locks })
+        Ok(Self { notary, config, role, runner, services, introducer, dir_lock, store_lock })
     }
 
     /// Returns only if the notary cannot go on.
@@ -132,8 +136,16 @@ impl NotaryNode {
     /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
     /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { notary, config, role, mut runner, mut services, introducer: _introducer, locks: _locks } =
-            self;
+        let Self {
+            notary,
+            config,
+            role,
+            mut runner,
+            mut services,
+            introducer: _introducer,
+            dir_lock: _dir_lock,
+            store_lock,
+        } = self;
         let serving = async {
             loop {
                 let why = tokio::select! {
@@ -153,6 +165,7 @@ impl NotaryNode {
         };
         tokio::select! {
             ended = serving => ended,
+            Some(ended) = OptionFuture::from(store_lock.map(StoreLock::keep)) => ended,
             ended = services.join_next() => bail!("a part of the notary stopped: {ended:?}"),
         }
     }
@@ -248,24 +261,6 @@ pub fn lock(dir: &Path) -> anyhow::Result<File> {
     let file = File::create(dir.join("lock"))?;
     file.try_lock().context("another notary is running in it")?;
     Ok(file)
-}
-
-/// Two notaries whose `store` leads to one folder would count each file as two copies. A disk that is full, or has no locks,
-/// must not keep a notary from starting.
-fn lock_store(config: &Config) -> anyhow::Result<Option<File>> {
-    let dir = config.dir.join("store");
-    let open = || File::options().append(true).create(true).open(dir.join(assay_store::LOCK_FILE));
-    let Some(Ok(file)) = config.store.is_none().then(|| fs::create_dir_all(&dir).and_then(|()| open()))
-    else {
-        return Ok(None);
-    };
-    if let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
-        bail!(
-            "another notary keeps its store in {}, so their copies would be one: give this one an empty folder of its own",
-            dir.canonicalize().unwrap_or(dir).display()
-        );
-    }
-    Ok(Some(file))
 }
 
 async fn open_store(config: &Config) -> anyhow::Result<Store> {
