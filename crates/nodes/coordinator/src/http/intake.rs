@@ -22,7 +22,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, datasets, older_clients, refused, stored,
+    check_name, dataset_pass, datasets, older_clients, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -75,7 +75,12 @@ pub async fn open(
     };
     let keeps_input = terms.keeps_input;
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
-    let Outcome::Opened(id) = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await? else {
+    let named = [&terms.datasets[..], &copied].concat();
+    let begun = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await;
+    if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Full) {
+        dataset_pass::renew_while_waiting(&shared, &submitter, &named).await;
+    }
+    let Outcome::Opened(id) = begun? else {
         return Err(try_again());
     };
     if !copied.is_empty() && submitter.ledger.format() >= 6 {
