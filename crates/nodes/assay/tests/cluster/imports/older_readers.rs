@@ -55,3 +55,23 @@ fn a_second_reading_outlasts_a_twin_that_gives_up_their_upload() {
     let printed = String::from_utf8(repeat.wait_with_output().unwrap().stdout).unwrap();
     assert_eq!((printed.trim(), open_uploads(&cluster)), (&*job.to_string(), 0));
 }
+
+/// Expected to fail: journal/bugs/second-reading-needs-quota.md.
+#[test]
+#[should_panic(expected = "cannot be read again")]
+fn known_bug_a_second_reading_needs_no_quota() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    let created = cluster.command(["token", "create", "--json", "ann"]).succeed().unwrap();
+    let token = serde_json::from_str::<serde_json::Value>(&created).unwrap()["token"].take();
+    let submit = || {
+        let mut command = cluster.command(["job", "submit", "--wait", "--key", "old", "s3://lab/reads.fq"]);
+        command.env("ASSAY_TOKEN", token.as_str().unwrap()).succeed()
+    };
+    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+    submit().unwrap_err();
+    crate::input::take_up_as_0_5_0(&cluster, open_upload(&cluster));
+    site.set(|_, _| {});
+    let job = submit().unwrap();
+    cluster.command(["quota", "set", "ann", "--bytes", "1kB"]).succeed().unwrap();
+    assert_eq!(submit().unwrap(), job);
+}
