@@ -259,7 +259,7 @@ fn a_sample_with_a_list_has_one_job_of_the_files_beside_its_sheet() {
     }
 
     let of_0_5_0 = (None::<String>, "bo", vec![("@lanes", None::<u64>)], (31u32, 2u64), "[None, None, None]");
-    let bo = scene.job(&format!("--key {} b.fq", Hash::of_value("assay sample", &of_0_5_0))).id;
+    let bo = scene.job(&format!("--key {} study/a.fq", Hash::of_value("assay sample", &of_0_5_0))).id;
     scene.write("study/s.csv", "sample,file\nbo,@lanes\n");
     assert_eq!(scene.run("cd study; assay job submit --samples s.csv"), format!("bo\t{bo}"));
 }
