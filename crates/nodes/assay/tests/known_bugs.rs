@@ -269,11 +269,6 @@ fn a_job_that_is_finalized_between_two_hosts_backups_is_restored() {
 }
 
 #[test]
-fn shards_that_no_hosts_copy_has_are_made_again_after_a_restore() {
-    play("finalized-without-shards", None);
-}
-
-#[test]
 fn a_plain_copy_of_an_abandoned_history_replaces_no_ledger() {
     play("abandoned-backup-wins", None);
 }
@@ -286,4 +281,9 @@ fn a_restored_copy_of_an_abandoned_history_replaces_no_ledger() {
 #[test]
 fn clocks_that_were_slow_at_the_start_make_no_result_expire_early() {
     play("retention-early", None);
+}
+
+#[test]
+fn a_task_that_fits_nowhere_is_tried_ever_more_seldom() {
+    play("outgrown-task-retries-without-pause", None);
 }

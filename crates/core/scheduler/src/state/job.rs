@@ -198,6 +198,8 @@ pub(crate) struct TaskState {
     pub notary_failures: u8,
     /// How often it has backed off, and the time before which nobody tries again.
     pub retries: u8,
+    /// A notary has had no room for it, and none to come.
+    pub has_outgrown_a_notary: bool,
     pub retry_at: Duration,
     /// Until when a drawn auditor that is between coordinators is waited for.
     pub auditor_due: Option<Duration>,

@@ -60,13 +60,17 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
             let soft = state.task_mut(job.id, task);
             soft.runs_on = RunsOn::Workers;
             soft.failures = 0;
+            soft.has_outgrown_a_notary = true;
             hand_back_to_workers(state, job, runner);
             count_refusal(state, job.id, runner, cost.disk);
         }
         (FullDisk::Outgrown, _) if is_making => {
             let soft = state.task_mut(job.id, task);
-            // Its back-off was for the workers' disks.
-            (soft.runs_on, soft.retries) = (RunsOn::NotaryForWantOfRoom, 0);
+            soft.runs_on = RunsOn::NotaryForWantOfRoom;
+            // Its back-off was for the workers' disks, unless it goes to and fro.
+            if !soft.has_outgrown_a_notary {
+                soft.retries = 0;
+            }
             state.job_mut(job.id).tasks_left_to_notaries += 1;
         }
         _ => {}

@@ -3,6 +3,11 @@
 //! A reader that keeps to a limit acknowledges late, and the sender then repeats its last segment. That has been 6% of all
 //! traffic. Linux says how many segments have come, but not which were repeats, so those are estimated.
 
+#[cfg(target_os = "linux")]
+use std::os::fd::AsRawFd;
+
+#[cfg(target_os = "linux")]
+use libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
 use tokio::net::TcpStream;
 
 /// The kernel's count of what one socket has received.
@@ -28,14 +33,12 @@ impl Arrivals {
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
     pub fn at(socket: &TcpStream) -> Option<Self> {
-        let socket = std::os::fd::AsRawFd::as_raw_fd(socket);
+        let socket = socket.as_raw_fd();
         // SAFETY: it consists of integers.
-        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-        let (place, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+        let mut info: tcp_info = unsafe { std::mem::zeroed() };
+        let (place, mut length) = ((&raw mut info).cast(), size_of::<tcp_info>() as socklen_t);
         // SAFETY: the descriptor is open, and the kernel writes at most `length` bytes.
-        let is_known =
-            unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length) }
-                == 0;
+        let is_known = unsafe { getsockopt(socket, IPPROTO_TCP, TCP_INFO, place, &raw mut length) } == 0;
         // An old kernel leaves the counts at zero.
         (is_known && info.tcpi_segs_in > 0).then_some(Self {
             bytes: info.tcpi_bytes_received,
