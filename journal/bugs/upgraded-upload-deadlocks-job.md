@@ -14,4 +14,4 @@
 - **Fix:** From format 6, the rest of the stage must have fitted too. Each of its outputs is taken to be the smaller of the one that waits and the mean of those before.
   The mean of all would fail a job in a real outage for one huge file. Jobs from before any measure now follow the same rule.
 - **Test:** `a_job_that_would_not_have_fitted_before_a_disk_shrank_fails`; `a_job_that_may_have_fitted_before_a_disk_shrank_waits_although_one_file_is_huge`.
-- **Cost:** It is an estimate. A job that has outgrown its claim during an outage, and whose first outputs are its largest, can fail although it would have fitted. It keeps its input.
+- **Cost:** It is an estimate, and [failed jobs that fitted](filled-disk-fails-job-that-fits.md). It is now used only after a slight loss of room.

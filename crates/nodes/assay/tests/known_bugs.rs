@@ -287,3 +287,8 @@ fn clocks_that_were_slow_at_the_start_make_no_result_expire_early() {
 fn a_task_that_fits_nowhere_is_tried_ever_more_seldom() {
     play("outgrown-task-retries-without-pause", None);
 }
+
+#[test]
+fn a_dataset_does_not_expire_while_its_job_waits_for_room() {
+    play("dataset-expires-at-the-door", None);
+}
