@@ -33,7 +33,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 3. [Input is one ordered list](one-list-of-input.md), and [a request is known by its contents](requests-by-content.md). [The ledger knows what an older release has read](older-readers.md).
 4. [An ambiguous encoding is refused](quality-encodings.md). [Some cuts cannot be seen](unseen-cuts.md).
 5. [The ledger checks owners, in a new format](format-5.md), and [one job's panic stops no other](quarantine.md).
-6. [Each admitted hole has been judged](admitted-holes.md).
+6. [Each admitted hole has been judged](admitted-holes.md), and later [every other admitted fault](admitted-faults.md).
 
 ## The rules of 0.7.0
 
@@ -192,6 +192,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |
 | [sixth-release](runs/sixth-release.md) | Mending the losses and wrong answers of 0.5.0: what the checks found before and after, and the leads that are left. |
 | [seventh-release](runs/seventh-release.md) | Mending the stalls and false grants of 0.6.0: what the checks found, what it cost, and what is left. |
+| [admitted-faults](runs/admitted-faults.md) | Going through every admitted fault: what the checks found, which fixes broke something, and the planted bugs. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |

@@ -2,7 +2,7 @@
 
 - **Problem.** [The threat model](../docs/threat-model.md) lists what attackers can still do. Admitting a hole does not mend it, so each was judged again, by reading.
 - **Rule.** A hole is serious if somebody whom the grid does not trust can lose confirmed data, have a wrong result finalized, or act after the operator has shut them out.
-- **Status.** Current.
+- **Status.** The arguments hold. [A later table](admitted-faults.md) has the present verdicts.
 
 | Hole | Verdict | Why |
 |---|---|---|

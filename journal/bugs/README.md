@@ -25,6 +25,7 @@ A limit was also often written into the documents where a few lines would have m
 | [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
 | [accented-metadata-hangs-import](accented-metadata-hangs-import.md) | An accented letter in an object's metadata kept its import waiting for ever |
 | [acknowledgement-frequency](acknowledgement-frequency.md) | Could a hostile peer crash a worker through QUIC's request for fewer acknowledgements? |
+| [activate-hides-published-result](activate-hides-published-result.md) | `cluster activate` hides a result that was published since a restore |
 | [activation-on-full-disk-stops-coordinator](activation-on-full-disk-stops-coordinator.md) | `cluster activate` stopped a coordinator whose disk was full |
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
@@ -40,6 +41,7 @@ A limit was also often written into the documents where a few lines would have m
 | [archive-limits-connections](archive-limits-connections.md) | An import from an archive that limits connections never ended |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
 | [arenas-fill-address-limit](arenas-fill-address-limit.md) | Under `ulimit -v`, a pipeline failed now and then on a machine with many cores |
+| [authority-replaced-by-older-release-returns](authority-replaced-by-older-release-returns.md) | An older operator's folder brings back an authority that an earlier release replaced |
 | [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
 | [backup-across-activation](backup-across-activation.md) | A backup of a store that was being migrated lacked files |
 | [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
@@ -103,7 +105,7 @@ A limit was also often written into the documents where a few lines would have m
 | [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal waited on a dropped connection |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
-| [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder took each other's session |
+| [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder take each other's session |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
 | [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
 | [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
@@ -112,6 +114,7 @@ A limit was also often written into the documents where a few lines would have m
 | [cut-off-pc-stops-job-in-passes](cut-off-pc-stops-job-in-passes.md) | One PC that is partly cut off stops a job in passes |
 | [damaged-copy-streamed-as-input](damaged-copy-streamed-as-input.md) | One damaged copy of a result was read as input |
 | [damaged-incarnation-keeps-host-out](damaged-incarnation-keeps-host-out.md) | One damaged byte in `INCARNATION` kept a coordinator out |
+| [damaged-scratch-blames-program](damaged-scratch-blames-program.md) | A damaged scratch file counted as the program's fault |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
 | [damaged-snapshot-blocks-catch-up](damaged-snapshot-blocks-catch-up.md) | A running coordinator never noticed damage to its snapshot |
@@ -121,6 +124,7 @@ A limit was also often written into the documents where a few lines would have m
 | [dataset-and-files-other-root](dataset-and-files-other-root.md) | A pipeline on a dataset and more files did not give the root of its files |
 | [dataset-changes-pipeline-answer](dataset-changes-pipeline-answer.md) | A pipeline answered differently for a dataset than for its files |
 | [dataset-deleted-by-one-digit](dataset-deleted-by-one-digit.md) | A dataset could be deleted by one digit of its id |
+| [dataset-expires-at-the-door](dataset-expires-at-the-door.md) | A dataset expired while its job waited for room |
 | [dataset-expires-under-its-job](dataset-expires-under-its-job.md) | A dataset that a pipeline read beside other input expired early |
 | [dataset-ignores-quality-offset](dataset-ignores-quality-offset.md) | A dataset that was masked in one encoding was counted in the other |
 | [dataset-job-key-refused](dataset-job-key-refused.md) | The key of a job on a dataset was refused once the dataset's own job had ended |
@@ -180,6 +184,7 @@ A limit was also often written into the documents where a few lines would have m
 | [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
 | [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |
 | [file-replaced](file-replaced.md) | A file that was replaced during its upload gave a mixture of both versions |
+| [filled-disk-fails-job-that-fits](filled-disk-fails-job-that-fits.md) | A job that fitted failed when another program filled the disks |
 | [finalized-without-shards](finalized-without-shards.md) | After a restore, a job was finalized without its shards, or stalled |
 | [finalizes-without-its-files](finalizes-without-its-files.md) | A job was finalized although some of its files were gone, and its input was then deleted |
 | [firewalled-notaries-win](firewalled-notaries-win.md) | Healthy notaries withdrew in favour of those whose ports were closed |
@@ -274,6 +279,7 @@ A limit was also often written into the documents where a few lines would have m
 | [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |
 | [list-beside-result-drops-files](list-beside-result-drops-files.md) | Beside `job:ID`, a list within a list or a sheet dropped files |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
+| [list-in-sheet-counts-other-file](list-in-sheet-counts-other-file.md) | A list in a sheet for k-mers named files in the working folder |
 | [listed-lost-object-hangs-job](listed-lost-object-hangs-job.md) | An object that a bucket listed, but had lost, kept its job waiting for ever |
 | [listed-size-zero-drops-object](listed-size-zero-drops-object.md) | An object that was listed with the size 0 was never asked for |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
@@ -305,6 +311,7 @@ A limit was also often written into the documents where a few lines would have m
 | [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
 | [merge-misses-shared-file](merge-misses-shared-file.md) | A sum counted a shared file twice, if one copy was compressed or 0.5.0 had recorded none |
 | [merge-of-references-counts-twice](merge-of-references-counts-twice.md) | A sum of local results counted a shared file twice |
+| [merge-refuses-equal-results](merge-refuses-equal-results.md) | `result merge --allow-repeats` refused equal results |
 | [metrics-need-no-token](metrics-need-no-token.md) | Strangers could read the metrics |
 | [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
 | [missing-file-waits-for-ever](missing-file-waits-for-ever.md) | A 404 with `Retry-After` was waited out for ever, and so was a busy archive |
@@ -322,6 +329,7 @@ A limit was also often written into the documents where a few lines would have m
 | [nested-passes-on-small-notaries](nested-passes-on-small-notaries.md) | Passes still multiply where the notaries have no room either |
 | [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
 | [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
+| [new-disk-serves-before-recall](new-disk-serves-before-recall.md) | A host with a new disk briefly served a withdrawn result after a whole restore |
 | [new-gateway-throttles-busy-worker](new-gateway-throttles-busy-worker.md) | A new gateway read a busy worker's answers too slowly |
 | [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
@@ -359,6 +367,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-settings-say-data-lost](old-settings-say-data-lost.md) | A notary that had missed the growth of its grid called intact results lost |
 | [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
 | [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
+| [older-reader-unmentioned](older-reader-unmentioned.md) | Sources and pipelines' datasets that 0.5.0 had misread drew no warning |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
 | [one-job-stops-every-leader](one-job-stops-every-leader.md) | A panic while one job was scheduled would have stopped every leader in turn |
 | [one-large-piece-stops-its-reader](one-large-piece-stops-its-reader.md) | One mapper's large piece got its honest readers stopped |
@@ -374,6 +383,7 @@ A limit was also often written into the documents where a few lines would have m
 | [out-in-a-path-mixes-samples](out-in-a-path-mixes-samples.md) | Any path with "/out" in it let a command give all records to the first sample |
 | [outage-covers-withholder](outage-covers-withholder.md) | After an outage of the notaries, a job waited a minute for a worker that withheld |
 | [outage-fails-lied-to-job](outage-fails-lied-to-job.md) | An outage of three notaries of six failed a job in which a mapper had lied |
+| [outgrown-task-retries-without-pause](outgrown-task-retries-without-pause.md) | A task that fitted nowhere was retried without a pause |
 | [output-exists-and-reads-empty](output-exists-and-reads-empty.md) | A command that looked for its output found it there, and empty |
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
@@ -411,7 +421,7 @@ A limit was also often written into the documents where a few lines would have m
 | [proxy-opens-metrics](proxy-opens-metrics.md) | A proxy on a host opened its metrics to everybody |
 | [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
 | [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
-| [pthread-exit-beside-computed-goto](pthread-exit-beside-computed-goto.md) | A function with a computed `goto` may not compile if it calls `pthread_exit` |
+| [pthread-exit-beside-computed-goto](pthread-exit-beside-computed-goto.md) | A function with a computed `goto` did not compile if it called `pthread_exit` |
 | [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
@@ -448,7 +458,7 @@ A limit was also often written into the documents where a few lines would have m
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
 | [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
-| [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, or without checksums, can miss its job |
+| [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, without checksums, or with a kept input, could miss its job |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
 | [repeats-unseen-without-checksums](repeats-unseen-without-checksums.md) | One file counted twice, as a pipe without checksums, or under two URLs |
@@ -515,6 +525,8 @@ A limit was also often written into the documents where a few lines would have m
 | [search-reads-whole-result](search-reads-whole-result.md) | One public search made a notary read the whole result |
 | [second-file-mixes-samples](second-file-mixes-samples.md) | A command with a second file could still give all records to the first sample |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
+| [second-reading-needs-quota](second-reading-needs-quota.md) | A repeat of an older import is refused if a second copy would not fit |
+| [second-restore-lifts-suspension](second-restore-lifts-suspension.md) | A second restore lifted a confirmed suspension |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
 | [second-restore-relabels-abandoned-ledger](second-restore-relabels-abandoned-ledger.md) | A repeated `restore --this-host` relabelled an abandoned ledger |
 | [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revived a revoked token |
@@ -638,6 +650,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-grids-share-bucket](two-grids-share-bucket.md) | A grid started on another grid's bucket, and advised deleting that one's results |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [two-keys-one-name](two-keys-one-name.md) | The private and the public key were both called `grid_key` |
+| [two-repeats-share-second-reading](two-repeats-share-second-reading.md) | Of two overlapping repeats of an older import, one failed |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
 | [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
@@ -650,6 +663,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unitigs-need-far-more-scratch](unitigs-need-far-more-scratch.md) | At a small k, unitigs needed many times the stated scratch room |
 | [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
 | [unmeasured-disk-seems-endless](unmeasured-disk-seems-endless.md) | A notary's disk seemed endless if it could not be measured at the start |
+| [unpublished-before-activate-returns](unpublished-before-activate-returns.md) | A result that was unpublished before format 6 is public again after a whole restore |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [unread-lists-exhaust-memory](unread-lists-exhaust-memory.md) | Lists that were never read could fill a coordinator's memory |
@@ -665,6 +679,7 @@ A limit was also often written into the documents where a few lines would have m
 | [upgrade-refuses-repeated-add](upgrade-refuses-repeated-add.md) | After the upgrade, `job add` refused the files that it had been given before |
 | [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |
 | [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
+| [upgraded-host-has-no-spare](upgraded-host-has-no-spare.md) | A host that an earlier release restored has no spare of its `INCARNATION` |
 | [upgraded-job-fails-for-filled-disk](upgraded-job-fails-for-filled-disk.md) | A job from 0.4.0 fails when other files fill the disk |
 | [upgraded-job-shuts-the-door](upgraded-job-shuts-the-door.md) | A job from 0.4.0 that could never fit kept everybody out |
 | [upgraded-upload-deadlocks-job](upgraded-upload-deadlocks-job.md) | An upload from 0.4.0 counts as empty |
