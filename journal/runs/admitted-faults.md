@@ -10,7 +10,7 @@
 | The core, with a record of about 1,300 jobs under 115 faults, power cuts among them | 82280f55 | 1, [a loss](../bugs/stat-error-erases-moved-job.md) | |
 | Clients and connectors, with SeaweedFS and archives over TLS | 82280f55 | 7, three of them wrong answers | |
 | The operator's tools, with SeaweedFS as the store | 82280f55 | 2 | |
-| The fixes of input | 6676c728 | 8, three of them wrong answers | 1 |
+| The fixes of input | 6676c728 | 8, three of them wrong answers | 1, and [a cost in memory](../../CHANGELOG.md#070) for small mappings |
 | The fixes of the store and the grants, only in part | 6676c728 | 2 | |
 | The fixes of the scheduler and the worker | d8326409 | 3 | |
 | The fixes of restores | d8326409 | 7, one of them only a claim of the changelog's | 5 |
@@ -36,8 +36,8 @@ An eighth check read every change to a test up to c014cdc1, and found none weake
 | Run | Result |
 |---|---|
 | The simulator's 17 planted bugs, on a7029174 | All are caught. On 82280f55 [two were missed](../bugs/planted-bugs-uncaught.md). |
-| The torture's nine, on 6404aee9 | TORTURE |
-| 185 searches for stalls, and 2,000 seeds for deadlocks, on 393569d2 | None found. SEARCH |
+| The torture's nine, on 6404aee9 | Eight are caught. `anybody-cancels` is caught too, on d60d920c, once its patch was mended. |
+| 185 searches for stalls, and 2,000 seeds for deadlocks, on 393569d2 | None found. Nor in 198 short searches on d60d920c, which has the last change to the scheduler. |
 | `lab torture --seed 9603 --disk 70kB`, for 180 s | No violation. |
 
 **Not done:** seed 9601 to its end, libFuzzer on format 6, and any measure of these fixes' cost in speed. Counting TCP's repeats adds system calls to every connection that a node dials. Many new tests were never seen to fail without their fix.
@@ -47,5 +47,6 @@ An eighth check read every change to a test up to c014cdc1, and found none weake
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](seventh-release.md#leads) stand too.
 
 - **Disks.** Passing read errors on all hosts logged "DATA IS LOST" falsely, and got a submission refused. A file of a notary's `shelf` outlived all deletions after disk errors. Neither a restore nor a move to a bucket takes the store's lock. A few guards of `restore` and `install.sh` still take a failed look for a missing file.
+- **Restores.** A revoked operator's token may be able to make a new one, in [the moment when it is accepted](../bugs/new-disk-serves-before-recall.md). A fresh machine takes a live host's folder. A lone coordinator with an emptied `INCARNATION` does not use its spare. A notary was still measuring its disk 120 s after a restore, under a very high load.
 - **Nodes.** A notary ended with no line in its log as it was paused, once in about 540 faults. With one notary, `job explain` can speak of another.
-- **Input.** A copy is counted twice if it ends in `.GZ` or `.zstd`, or is gzip beside bgzip. A client of 0.6.0 still finds 0.5.0's miscounted import. The screening example's `index.py` takes appended FASTQ, and a header that is joined to a comment.
+- **Input.** A pipeline's gzip input that is too large only once unpacked is refused late. Without checksums, another `--input-size` may count as other files. A copy is counted twice if it ends in `.GZ` or `.zstd`, or is gzip beside bgzip. A client of 0.6.0 still finds 0.5.0's miscounted import. The screening example's `index.py` takes appended FASTQ, and a header that is joined to a comment.
