@@ -34,18 +34,18 @@ fn encode_as_agreed(node: &RunnerNode, message: ToCoordinator) -> Vec<u8> {
 }
 RUST
 
-# In format 7, the ledger keeps only the hash of each idempotency key.
-edit core/protocol/src/version.rs '/^pub const FORMATS/ s/newest: 6/newest: 7/'
+# In format 8, the ledger keeps only the hash of each idempotency key.
+edit core/protocol/src/version.rs '/^pub const FORMATS/ s/newest: 7/newest: 8/'
 edit core/ledger/src/lib.rs 's/^    keys: .*/    keys: format::Keys,/'
-add_variant core/ledger/src/format.rs Format V7
+add_variant core/ledger/src/format.rs Format V8
 edit core/ledger/src/format.rs \
-    's/6 => Some\(Self::V6\),/& 7 => Some(Self::V7),/' \
-    's/Self::V6 => 6,/& Self::V7 => 7,/' \
-    's/5 => self.migrate_to_5/7 => self.keys.migrate(), &/'
-add_variant core/ledger/src/format/snapshot.rs Versioned 'V7(Box<(Ledger, AddedIn6)>)'
+    's/7 => Some\(Self::V7\),/& 8 => Some(Self::V8),/' \
+    's/Self::V7 => 7,/& Self::V8 => 8,/' \
+    's/5 => self.migrate_to_5/8 => self.keys.migrate(), &/'
+add_variant core/ledger/src/format/snapshot.rs Versioned 'V8(Box<(Ledger, AddedIn6)>)'
 edit core/ledger/src/format/snapshot.rs \
-    's/"Versioned", 4,/"Versioned", if self.0.format() < 7 { 4 } else { 5 },/' \
-    's/Versioned::V4\(ledger\)/Versioned::V7(mut both) => { both.0.keys.is_hashed = true; Ledger { added: both.1, ..both.0 } } &/' \
+    's/"Versioned", 5,/"Versioned", if self.0.format() < 8 { 5 } else { 6 },/' \
+    's/Versioned::V4\(ledger\)/Versioned::V8(mut both) => { both.0.keys.is_hashed = true; Ledger { added: both.1, ..both.0 } } &/' \
     's/keys: self.keys/keys: super::Keys { jobs: self.keys, is_hashed: false }/'
 append core/ledger/src/format.rs <<'RUST'
 type Key = (String, String);
@@ -91,17 +91,17 @@ impl Keys {
 }
 RUST
 
-# Format 7 also renames the store's pack files, while they are in use.
+# Format 8 also renames the store's pack files, while they are in use.
 edit infra/store/src/volume.rs 's/^    packs: /    pub packs: /'
 edit infra/store/src/format.rs \
-    '/pub async fn check_format/,/^    }/ s/^        Ok\(\(\)\)/        crate::packs::IS_V7.store(self.format() >= 7, Relaxed);\n&/' \
-    '/async fn migrate_one_step/ s/$/ if format == 7 { return self.migrate_to_7().await; }/'
+    '/pub async fn check_format/,/^    }/ s/^        Ok\(\(\)\)/        crate::packs::IS_V8.store(self.format() >= 8, Relaxed);\n&/' \
+    '/async fn migrate_one_step/ s/$/ if format == 8 { return self.migrate_to_8().await; }/'
 append infra/store/src/format.rs <<'RUST'
 impl Store {
-    async fn migrate_to_7(&self) -> Result<(), Error> {
+    async fn migrate_to_8(&self) -> Result<(), Error> {
         // A bucket has no packs.
         let Some(packs) = &self.volume.packs else { return Ok(()) };
-        crate::packs::IS_V7.store(true, Relaxed);
+        crate::packs::IS_V8.store(true, Relaxed);
         for job in self.volume.jobs().await? {
             for kind in crate::Kind::ALL {
                 packs.names(job, kind).await?;
@@ -113,11 +113,11 @@ impl Store {
 RUST
 edit infra/store/src/packs.rs 's/this.open\(job, kind, pack\)/&.and_then(migrated)/'
 append infra/store/src/packs.rs <<'RUST'
-/// Set once format 7 is active. From then on, a pack is migrated before each use.
-pub(crate) static IS_V7: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+/// Set once format 8 is active. From then on, a pack is migrated before each use.
+pub(crate) static IS_V8: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
 
 fn migrated<T>((mut pack, next_scan): (Pack, T)) -> Result<(Pack, T), Error> {
-    if IS_V7.load(std::sync::atomic::Ordering::Relaxed) {
+    if IS_V8.load(std::sync::atomic::Ordering::Relaxed) {
         pack.migrate()?;
     }
     Ok((pack, next_scan))
@@ -125,17 +125,17 @@ fn migrated<T>((mut pack, next_scan): (Pack, T)) -> Result<(Pack, T), Error> {
 RUST
 edit infra/store/src/pack.rs 's/let path = .*join\(FILE_NAME\);/& let path = as_it_is_named(path)?;/'
 append infra/store/src/pack.rs <<'RUST'
-const FILE_NAME_V7: &str = "small-objects";
+const FILE_NAME_V8: &str = "small-objects";
 
 fn as_it_is_named(path: std::path::PathBuf) -> io::Result<std::path::PathBuf> {
-    let renamed = path.with_file_name(FILE_NAME_V7);
+    let renamed = path.with_file_name(FILE_NAME_V8);
     Ok(if renamed.try_exists()? { renamed } else { path })
 }
 
 impl Pack {
-    /// Gives the file its name of format 7, if it does not have it already.
+    /// Gives the file its name of format 8, if it does not have it already.
     pub fn migrate(&mut self) -> io::Result<()> {
-        let renamed = self.path.with_file_name(FILE_NAME_V7);
+        let renamed = self.path.with_file_name(FILE_NAME_V8);
         if self.path != renamed && self.path.try_exists()? {
             fs::rename(&self.path, &renamed)?;
             self.path.clone_from(&renamed);

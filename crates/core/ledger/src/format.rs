@@ -68,6 +68,8 @@ pub enum Format {
     V5,
     /// That of release 0.7.0.
     V6,
+    /// That of release 0.8.0.
+    V7,
 }
 
 /// The tables that format 6 added to the ledger. They are empty until it is active.
@@ -107,6 +109,7 @@ impl Format {
             4 => Some(Self::V4),
             5 => Some(Self::V5),
             6 => Some(Self::V6),
+            7 => Some(Self::V7),
             _ => None,
         }
     }
@@ -119,6 +122,7 @@ impl Format {
             Self::V4 => 4,
             Self::V5 => 5,
             Self::V6 => 6,
+            Self::V7 => 7,
         }
     }
 }
@@ -154,6 +158,7 @@ impl Ledger {
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
                 6 => self.migrate_to_6(),
+                7 => {}
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

@@ -40,6 +40,7 @@ enum Versioned {
     V4(Box<Ledger>),
     V5(Box<Ledger>),
     V6(Box<(Ledger, AddedIn6)>),
+    V7(Box<(Ledger, AddedIn6)>),
 }
 
 impl Serialize for Snapshot {
@@ -47,7 +48,8 @@ impl Serialize for Snapshot {
         match self.0.format() {
             ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
             5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
-            6.. => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
+            6 => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
+            7.. => to.serialize_newtype_variant("Versioned", 5, "V7", &(&self.0, &self.0.added)),
         }
     }
 }
@@ -58,7 +60,7 @@ impl From<Versioned> for Snapshot {
             Versioned::V2(ledger) => ledger.with(Tables::default(), 2),
             Versioned::V3(tables, ledger) => ledger.with(*tables, 3),
             Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
-            Versioned::V6(both) => Ledger { added: both.1, ..both.0 },
+            Versioned::V6(both) | Versioned::V7(both) => Ledger { added: both.1, ..both.0 },
         })
     }
 }
