@@ -5,4 +5,4 @@
 - **Cause:** Grids that were never restored have no such file, so none means the first incarnation.
 - **Fix:** The name is written to two files, and the spare is read if the first is missing. A name in the log would not have helped the notary. Joining whoever is at work would let an abandoned history in.
 - **Test:** `a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told`.
-- **Cost:** A second file. A folder that an earlier release has named has no spare, and one that loses both stays out as before.
+- **Cost:** A second file. A folder that an earlier release had named [had no spare](upgraded-host-has-no-spare.md). One that loses both stays out as before.

@@ -3,6 +3,6 @@
 - **Found by** an independent attack on the fixes of restores.
 - **How it showed:** It lost that file, and stayed out.
 - **Cause:** Only a restore or a join writes the spare.
-- **Fix:** **Open.** A start could write it too.
-- **Test:** [`upgraded-host-has-no-spare`](../../tests/known-bugs/upgraded-host-has-no-spare), which is expected to fail.
-- **Cost:** None yet.
+- **Fix:** Each start writes both files again unless they agree. The spare is also read if the first file is empty or damaged, which used to stop a lone coordinator.
+- **Test:** `a_start_writes_the_spare_of_the_incarnations_name_and_a_lone_host_uses_it`.
+- **Cost:** None.

@@ -56,15 +56,21 @@ impl OwnIncarnation {
         self.name.get_or_init(Incarnation::first);
     }
 
-    /// The name in this folder's file, or if that is missing, in its spare. One that is empty or damaged has none.
+    /// The name in this folder's file, or if that has none, in its spare.
     pub fn read(dir: &Path) -> io::Result<Option<Incarnation>> {
-        let name = if dir.join(Self::FILE_NAME).try_exists()? { Self::FILE_NAME } else { SPARE_NAME };
-        let bytes = match fs::read(dir.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => bytes?,
-        };
-        let lines = str::from_utf8(&bytes).ok().and_then(|text| text.trim().split_once('\n'));
-        Ok(lines.filter(|(name, again)| name == again).and_then(|(name, _)| name.parse().ok()))
+        match name_in(&dir.join(Self::FILE_NAME))? {
+            None => name_in(&dir.join(SPARE_NAME)),
+            name => Ok(name),
+        }
+    }
+
+    /// Writes both files again unless they agree. A server calls it as it starts, and starts even if its disk is full.
+    pub fn renew_spare(dir: &Path) {
+        let Ok(Some(name)) = Self::read(dir) else { return };
+        let has_it = |file| name_in(&dir.join(file)).is_ok_and(|found| found.as_ref() == Some(&name));
+        if ![Self::FILE_NAME, SPARE_NAME].into_iter().all(has_it) {
+            Self::write(dir, &name).ok();
+        }
     }
 
     /// Whether this folder has a file that names no incarnation, and may have named another than the first.
@@ -86,6 +92,16 @@ impl OwnIncarnation {
         // Windows cannot open a folder, and journals names by itself.
         if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
     }
+}
+
+/// A file that is missing, empty or damaged has none.
+fn name_in(file: &Path) -> io::Result<Option<Incarnation>> {
+    let bytes = match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes?,
+    };
+    let lines = str::from_utf8(&bytes).ok().and_then(|text| text.trim().split_once('\n'));
+    Ok(lines.filter(|(name, again)| name == again).and_then(|(name, _)| name.parse().ok()))
 }
 
 /// The incarnation of the server that sent these headers, if it has one.

@@ -36,6 +36,7 @@ pub(crate) fn of_folder(dir: &Path) -> io::Result<OwnIncarnation> {
         // A notary whose disk is full must still start.
         File::create_new(&file).ok();
     }
+    OwnIncarnation::renew_spare(dir);
     OwnIncarnation::of(dir, is_new || file.try_exists()?)
 }
 

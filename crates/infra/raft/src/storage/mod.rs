@@ -203,6 +203,7 @@ impl<M: StateMachine> Storage<M> {
         {
             return Err(failed(damage("its INCARNATION file is damaged: the notary's folder has a copy")));
         }
+        OwnIncarnation::renew_spare(dir);
         let incarnation = OwnIncarnation::of(dir, trust == DiskTrust::Wiped).map_err(failed)?;
         let log = Log::start(disk, contents, published.history());
         Ok(Self { dir: dir.into(), log, ballast, applier, snapshots, published, trust, incarnation })
@@ -246,8 +247,11 @@ fn is_damage(error: &io::Error) -> bool {
 pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
     let kept = dir.join(DAMAGED_NAME);
     fs::create_dir_all(&kept)?;
-    for name in [snapshots::NAME, LOG_NAME].into_iter().filter(|name| dir.join(name).exists()) {
-        fs::rename(dir.join(name), kept.join(name))?;
+    for name in [snapshots::NAME, LOG_NAME] {
+        match fs::rename(dir.join(name), kept.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            renamed => renamed?,
+        }
         sync_dir(dir)?;
     }
     Ok(kept)
