@@ -6,6 +6,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
+use x509_parser::{extensions::ParsedExtension, pem::parse_x509_pem};
+
+const NAME: &str = "assay grid authority";
 
 pub struct Authority(KeyPair);
 
@@ -66,9 +69,20 @@ impl Authority {
     }
 }
 
+/// The id of the key that has signed this host's certificate, if that is a grid's own authority.
+pub fn issuer_of(certificate: &str) -> Option<Vec<u8>> {
+    let (_, pem) = parse_x509_pem(certificate.as_bytes()).ok()?;
+    let certificate = pem.parse_x509().ok()?;
+    certificate.issuer().iter_common_name().find(|name| name.as_str().is_ok_and(|name| name == NAME))?;
+    certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {
+        ParsedExtension::AuthorityKeyIdentifier(issuer) => Some(issuer.key_identifier.as_ref()?.0.to_vec()),
+        _ => None,
+    })
+}
+
 fn own_params() -> CertificateParams {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "assay grid authority");
+    params.distinguished_name.push(DnType::CommonName, NAME);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

@@ -1,8 +1,8 @@
 //! The settings of the nodes on this host, for the commands that save and restore it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 /// Where they are.
 #[derive(clap::Args)]
@@ -23,10 +23,12 @@ pub(crate) struct HostSettings {
 
 impl SettingsFiles {
     pub fn read(&self) -> Result<HostSettings> {
-        let installed =
-            |role| Some(PathBuf::from(format!("/etc/assay/{role}.toml"))).filter(|it| it.exists());
+        let installed = |role| {
+            let path = PathBuf::from(format!("/etc/assay/{role}.toml"));
+            anyhow::Ok(is_there(&path).context("run this as root")?.then_some(path))
+        };
         let (coordinator, notary) = match (self.coordinator.clone(), self.notary.clone()) {
-            (None, None) => (installed("coordinator"), installed("notary")),
+            (None, None) => (installed("coordinator")?, installed("notary")?),
             given => given,
         };
         ensure!(
@@ -38,4 +40,9 @@ impl SettingsFiles {
             notary: notary.map(|path| assay_notary::Config::read(&path)).transpose()?,
         })
     }
+}
+
+/// Unlike [`Path::exists`], it does not take a failed look for a missing file.
+pub(crate) fn is_there(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }

@@ -10,7 +10,7 @@ use assay_commitment::SecretKey;
 use assay_protocol::Roster;
 use serde::Deserialize;
 
-use crate::changes::has_come_through;
+use crate::{authority::issuer_of, changes::has_come_through, host_settings::is_there};
 
 const ROLES: [&str; 2] = ["coordinator", "notary"];
 /// `install.sh` leaves this beside the settings once it has formatted. It outlasts the loss of the data's disk.
@@ -52,15 +52,15 @@ impl CheckInstall {
             let Some(new) = Settings::read(&self.folder, role)? else { continue };
             revisions.push(new.revision());
             // Settings that are damaged must be replaceable. Another grid's data is refused when the node starts.
-            let read = |folder: &Path| Settings::read(folder, role).ok().flatten();
+            let read = |folder: &Path| Settings::read_unless_damaged(folder, role);
             // So must those that the script of release 0.3 has installed, and on which the node refuses to start.
-            let checked = read(&self.installed.join(CHECKED)).filter(|it| !it.revision_ids.is_empty());
-            let old = read(&self.installed)
+            let checked = read(&self.installed.join(CHECKED))?.filter(|it| !it.revision_ids.is_empty());
+            let old = read(&self.installed)?
                 .map(|old| checked.filter(|_| old.revision_ids.is_empty()).unwrap_or(old));
             if let Some(old) = old.as_ref().filter(|old| old.roster.first_key() != new.roster.first_key()) {
                 // Release 0.3 wrote no name into its folders, so the node could not tell.
                 ensure!(
-                    old.dir != new.dir || !has_data(&old.dir) || old.dir.join("GRID").exists(),
+                    old.dir != new.dir || !has_data(&old.dir)? || is_there(&old.dir.join("GRID"))?,
                     "{} has the data of the grid that was installed here before. If that is no longer needed, stop the \
                      host, and move the folder away. Nothing was installed",
                     old.dir.display()
@@ -68,7 +68,7 @@ impl CheckInstall {
             }
             if let Some(old) = old.filter(|old| old.roster.first_key() == new.roster.first_key()) {
                 ensure!(
-                    !(self.new_grid && self.installed.join(FORMATTED).exists()),
+                    !(self.new_grid && is_there(&self.installed.join(FORMATTED))?),
                     "this grid is not new: it has been installed here before. If another host or a backup has the ledger, leave \
                      out --new-grid, and catch up or restore. If none has, delete {} on each host, and begin again with \
                      --new-grid. Nothing was installed",
@@ -88,13 +88,18 @@ impl CheckInstall {
     /// An old copy of the operator's folder can be brought up to date in all but the authority's key, which no host has.
     fn check_authority(&self, new: &Settings) -> Result<()> {
         let grid = format!(" {}", new.roster.first_key());
-        let count = |folder: &Path| -> Option<u32> {
-            let text = fs::read_to_string(folder.join(AUTHORITIES_REPLACED)).ok()?;
-            text.trim().strip_suffix(&grid)?.parse().ok()
+        let authority = |folder: &Path| {
+            let count = read_text(&folder.join(AUTHORITIES_REPLACED))?
+                .and_then(|text| text.trim().strip_suffix(&grid)?.parse::<u32>().ok());
+            let issuer = read_text(&folder.join("tls.crt"))?.and_then(|pem| issuer_of(&pem));
+            anyhow::Ok((count.unwrap_or(0), issuer))
         };
-        let [ours, hosts] = [&self.folder, &self.installed].map(|folder| count(folder).unwrap_or(0));
+        let ((ours, our_issuer), (hosts, hosts_issuer)) =
+            (authority(&self.folder)?, authority(&self.installed)?);
+        // Releases before 0.7.0 counted nothing, and two copies of the folder can reach the same count.
+        let is_another = our_issuer.zip(hosts_issuer).is_some_and(|(ours, hosts)| ours != hosts);
         ensure!(
-            ours >= hosts,
+            ours > hosts || ours == hosts && !is_another,
             "this folder's certificate is of an authority that has been replaced. Put `authorities_replaced = {hosts}` at the \
              top of grid.toml, run `assay replace-authority`, and give users the new ca.crt. Nothing was installed"
         );
@@ -127,9 +132,24 @@ fn check_undoes_nothing(config: &Path) -> Result<()> {
     Ok(())
 }
 
-fn has_data(dir: &Path) -> bool {
-    fs::read_dir(dir)
-        .is_ok_and(|mut names| names.any(|name| name.is_ok_and(|name| name.file_name() != "lost+found")))
+fn has_data(dir: &Path) -> Result<bool> {
+    match fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        entries => {
+            let entries = entries.with_context(|| format!("cannot read {}", dir.display()))?;
+            Ok(entries.iter().any(|entry| entry.file_name() != "lost+found"))
+        }
+    }
+}
+
+fn read_text(path: &Path) -> Result<Option<String>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => {
+            let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
+            Ok(Some(String::from_utf8_lossy(&bytes).into()))
+        }
+    }
 }
 
 impl Settings {
@@ -137,11 +157,15 @@ impl Settings {
         Self::read_file(&folder.join(format!("{role}.toml")))
     }
 
+    /// A read error may pass, so it is no damage.
+    fn read_unless_damaged(folder: &Path, role: &str) -> Result<Option<Self>> {
+        let text = read_text(&folder.join(format!("{role}.toml")))
+            .context("the installed settings cannot be checked. Try again, or use --force")?;
+        Ok(text.and_then(|text| toml::from_str(&text).ok()))
+    }
+
     fn read_file(path: &Path) -> Result<Option<Self>> {
-        let text = match fs::read_to_string(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        let Some(text) = read_text(path)? else { return Ok(None) };
         // Only the message: the whole error quotes a line, which may hold a secret.
         toml::from_str(&text)
             .map(Some)
@@ -177,7 +201,7 @@ impl Settings {
              are here are the wrong ones, use --force"
         );
         ensure!(
-            has_data(&self.dir) || !has_data(&old.dir),
+            self.dir == old.dir || has_data(&self.dir)? || !has_data(&old.dir)?,
             "{} has data, and the new dir, {}, has none. Stop the host, and move it there",
             old.dir.display(),
             self.dir.display()

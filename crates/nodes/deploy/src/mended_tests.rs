@@ -125,6 +125,11 @@ fn a_grid_is_not_installed_over_anothers_data_that_names_no_grid() {
 
 #[test]
 fn a_mended_folder_brings_no_replaced_authority_back() {
+    [true, false].into_iter().for_each(mend_after_a_new_authority);
+}
+
+/// Releases before 0.7.0 kept no count.
+fn mend_after_a_new_authority(is_counted: bool) {
     let dir = tempfile::tempdir().unwrap();
     let [lost, copy] = ["lost", "copy"].map(|name| OperatorFolder(dir.path().join(name)));
     lost.initialize(&["192.0.2.1".parse().unwrap()], 7400, 443, &[]).unwrap();
@@ -134,10 +139,38 @@ fn a_mended_folder_brings_no_replaced_authority_back() {
         fs::write(copy.0.join(name), toml::to_string(&mended).unwrap()).unwrap();
     }
     copy.reconfigure(false).unwrap();
+    if !is_counted {
+        fs::remove_file(lost.0.join("192.0.2.1/authorities-replaced")).unwrap();
+    }
     let refusal = || refusal_of_folder(&copy.0.join("192.0.2.1"), &lost.0.join("192.0.2.1"), &[]);
-    assert!(refusal().unwrap().contains("assay replace-authority"));
+    let count = format!("authorities_replaced = {}", u32::from(is_counted));
+    assert!(
+        refusal()
+            .unwrap()
+            .contains(&format!("`{count}` at the top of grid.toml, run `assay replace-authority`"))
+    );
+    let grid = copy.0.join("grid.toml");
+    fs::write(&grid, format!("{count}\n{}", fs::read_to_string(&grid).unwrap())).unwrap();
     copy.replace_authority().unwrap();
     assert_eq!(refusal(), None);
+}
+
+#[cfg(unix)]
+#[test]
+fn no_check_of_an_install_takes_a_failed_look_for_a_missing_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let operator = OperatorFolder(dir.path().join("grid"));
+    operator.initialize(&["192.0.2.1".parse().unwrap()], 7400, 443, &[]).unwrap();
+    let folder = operator.0.join("192.0.2.1");
+    for name in ["formatted", "authorities-replaced", "notary.toml"] {
+        let installed = tempfile::tempdir().unwrap();
+        fs::copy(folder.join("coordinator.toml"), installed.path().join("coordinator.toml")).unwrap();
+        let refusal = || refusal_of_folder(&folder, installed.path(), &["--new-grid"]);
+        assert_eq!(refusal(), None);
+        // A link to itself fails every look, even root's.
+        std::os::unix::fs::symlink(name, installed.path().join(name)).unwrap();
+        assert!(refusal().is_some(), "{name}");
+    }
 }
 
 #[test]

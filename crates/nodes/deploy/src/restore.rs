@@ -22,7 +22,7 @@ use self::{
     place::NodeFolder,
     point::{Fit, RestorePoint},
 };
-use crate::host_settings::{HostSettings, SettingsFiles};
+use crate::host_settings::{HostSettings, SettingsFiles, is_there};
 
 /// No node starts in a folder that has this file. A notary's backup has it, and so has any folder while it is being replaced.
 pub(crate) const NOT_RESTORED: &str = "NOT-RESTORED";
@@ -234,8 +234,8 @@ pub(crate) fn note_start(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn has_run_under(dir: &Path, name: &Incarnation) -> io::Result<bool> {
-    let is_amid_restore = [NOT_RESTORED, NOT_STARTED].iter().any(|mark| dir.join(mark).exists());
+fn has_run_under(dir: &Path, name: &Incarnation) -> Result<bool> {
+    let is_amid_restore = is_there(&dir.join(NOT_RESTORED))? || is_there(&dir.join(NOT_STARTED))?;
     Ok(!is_amid_restore && OwnIncarnation::read(dir)?.as_ref() == Some(name))
 }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use assay_protocol::{Ask, Reply, stamp};
 use assay_store::{Error, OpenError, Store};
 
-use crate::{Config, notary::Notary};
+use crate::{Config, lock_idle_store, notary::Notary};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A store gets this name while it is being deleted, so that a crash leaves no half of it under its own.
@@ -82,6 +82,8 @@ fn entries(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
 pub(crate) struct TakenIn {
     whole: Vec<PathBuf>,
     own: PathBuf,
+    /// Keeps other notaries out of `own`, if that is to be emptied.
+    own_lock: Option<fs::File>,
 }
 
 /// Copies those stores into ours. On a disk, each is deleted at once. With a bucket, [`Notary::finish_take_in`] must follow.
@@ -104,8 +106,10 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Op
         tracing::warn!(%error, "cannot note in the store how often it has moved");
     }
     let stores = config.stores_to_take_in()?;
-    let mut taken_in = (config.store.is_some() && !stores.is_empty())
-        .then(|| TakenIn { whole: Vec::new(), own: config.dir.join("store") });
+    let own = config.dir.join("store");
+    let own_lock = if stores.contains(&own) { lock_idle_store(&own)? } else { None };
+    let mut taken_in =
+        (config.store.is_some() && !stores.is_empty()).then(|| TakenIn { whole: Vec::new(), own, own_lock });
     for dir in stores {
         let failed = || format!("cannot copy {} into the store", dir.display());
         // Whatever else lies there is not ours to delete.
@@ -145,7 +149,7 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Op
 impl Notary {
     /// Ends the backup that is open, if any, and then deletes the stores.
     pub async fn finish_take_in(&self, taken_in: Option<TakenIn>) {
-        let Some(TakenIn { whole, own }) = taken_in else { return };
+        let Some(TakenIn { whole, own, own_lock }) = taken_in else { return };
         loop {
             match self.asker.ask(&Ask::Backup).await {
                 Ok(Reply::Backup(None)) => break,
@@ -163,6 +167,7 @@ impl Notary {
             for dir in whole {
                 report(&dir, if dir == own { empty(&dir) } else { delete(&dir) });
             }
+            drop(own_lock);
         };
         tokio::task::spawn_blocking(delete_all).await.ok();
         self.is_finishing_take_in.store(false, Relaxed);

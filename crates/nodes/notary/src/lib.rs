@@ -45,3 +45,4 @@ mod ungranted;
 pub use config::{Config, TallySecret};
 pub use node::{NotaryNode, lock};
 pub use role::{NotaryRole, NotaryService};
+pub use store_lock::lock_idle_store;

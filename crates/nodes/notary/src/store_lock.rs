@@ -2,11 +2,12 @@
 
 use std::{
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use assay_protocol::stamp;
 use assay_store::LOCK_FILE;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -52,6 +53,22 @@ impl StoreLock {
         }
         Ok(())
     }
+}
+
+/// Keeps notaries out of the store in `dir` while it is replaced or emptied, until the file is dropped. It fails if one is at work
+/// there. It writes nothing, since it may run as root.
+pub fn lock_idle_store(dir: &Path) -> anyhow::Result<Option<File>> {
+    let file = match File::open(dir.join(LOCK_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file.with_context(|| format!("cannot read {}", dir.join(LOCK_FILE).display()))?,
+    };
+    if let Err(fs::TryLockError::WouldBlock) = file.try_lock_shared() {
+        bail!(
+            "another notary keeps its store in {}, and would lose it: stop that one, or give this one a folder of its own",
+            dir.canonicalize().as_deref().unwrap_or(dir).display()
+        );
+    }
+    Ok(Some(file))
 }
 
 fn stamped(dir: &Path) -> Option<SystemTime> {

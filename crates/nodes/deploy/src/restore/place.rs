@@ -15,6 +15,7 @@ use assay_protocol::stamp;
 use tempfile::TempDir;
 
 use super::NOT_RESTORED;
+use crate::host_settings::is_there;
 
 const DRAFT: &str = assay_notary::Config::RESTORE_DRAFT;
 const NO_FILE: &str = "restoring.probe";
@@ -52,7 +53,7 @@ pub(super) struct NodeFolder {
     elsewhere: Vec<(&'static str, Place)>,
     /// Says whose the folder is. The new files get the same owner.
     owner: fs::Metadata,
-    _lock: Option<File>,
+    _locks: [Option<File>; 2],
 }
 
 /// A folder on one disk, and the draft of its new contents.
@@ -68,9 +69,10 @@ impl NodeFolder {
         for name in [".", LOCK, STORE, INCOMING] {
             check_link(&dir.join(name).components().collect::<PathBuf>())?;
         }
-        let _lock =
+        let lock =
             lock(&dir).with_context(|| format!("cannot lock {}: stop this host first", dir.display()))?;
-        if dir.join(LOCK).exists() {
+        let _locks = [lock, assay_notary::lock_idle_store(&dir.join(STORE))?];
+        if is_there(&dir.join(LOCK))? {
             give(&dir.join(LOCK), &owner)?;
         }
         let mut elsewhere = Vec::new();
@@ -79,7 +81,7 @@ impl NodeFolder {
                 elsewhere.push((name, Place::new(dir.join(name))?));
             }
         }
-        Ok(Self { main: Place::new(dir)?, elsewhere, owner, _lock })
+        Ok(Self { main: Place::new(dir)?, elsewhere, owner, _locks })
     }
 
     pub fn dir(&self) -> &Path {
@@ -168,7 +170,7 @@ impl Place {
 
 /// Makes the folder if it is missing, for the owner of the one above it. Returns what says whose it is.
 fn make_folder(dir: &Path) -> Result<fs::Metadata> {
-    if !dir.exists() {
+    if !is_there(dir)? {
         let above = dir.parent().and_then(|above| fs::metadata(above).ok());
         let above = above
             .with_context(|| format!("the folder above {} is missing: run install.sh", dir.display()))?;

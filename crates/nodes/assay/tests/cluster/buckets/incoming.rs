@@ -281,6 +281,19 @@ fn a_linked_store_that_moves_to_a_bucket_is_emptied_and_nothing_else_on_its_disk
 }
 
 #[test]
+fn a_store_in_which_another_notary_is_at_work_does_not_move_to_a_bucket() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let store = name_bucket(&mut cluster, &serve().1).join("store");
+    store_with_a_part(&store);
+    let other_notarys = fs::File::open(store.join(assay_store::LOCK_FILE)).unwrap();
+    other_notarys.lock().unwrap();
+    let said = cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).map(drop).unwrap_err();
+    let log = fs::read_to_string(cluster.log("notary-0")).unwrap();
+    assert!(log.contains("another notary keeps its store"), "{said}");
+    assert!(store.join(JOB.to_string()).exists());
+}
+
+#[test]
 fn a_backup_does_not_save_a_damaged_object_of_the_bucket() {
     let (s3, endpoint) = serve();
     block_on(block_on(open(&endpoint)).save(JOB, Kind::Input, &part())).unwrap();

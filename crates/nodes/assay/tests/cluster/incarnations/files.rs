@@ -102,7 +102,9 @@ fn a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told() {
     cluster.await_trusted().unwrap();
 
     stop(&mut cluster, 2);
-    dirs.iter().for_each(|dir| fs::remove_file(dir.join("INCARNATION.spare")).unwrap());
+    for name in ["INCARNATION", "INCARNATION.spare"] {
+        dirs.iter().for_each(|dir| fs::remove_file(dir.join(name)).unwrap());
+    }
     start(&mut cluster, 2);
     ["coordinator-2", "notary-2"].iter().for_each(|node| await_status(&cluster, node, "another incarnation"));
     fetch(&cluster, job);
@@ -113,6 +115,38 @@ fn a_host_that_has_lost_its_incarnations_name_stays_out_until_it_is_told() {
     dirs.iter().for_each(|dir| _ = fs::copy(&name, dir.join("INCARNATION")).unwrap());
     start(&mut cluster, 2);
     cluster.await_trusted().unwrap();
+}
+
+#[test]
+fn a_start_writes_the_spare_of_the_incarnations_name_and_a_lone_host_uses_it() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    back_up(&cluster, 1);
+    crate::backups::restore(&mut cluster, 1);
+    let dirs = ROLES.map(|role| cluster.node(&format!("{role}-0")).unwrap().dir.clone());
+    let faults: [fn(&Path) -> std::io::Result<()>; 2] =
+        [|dir| fs::remove_file(dir.join("INCARNATION.spare")), |dir| fs::write(dir.join("INCARNATION"), "")];
+    for fault in faults {
+        stop(&mut cluster, 0);
+        dirs.iter().for_each(|dir| fault(dir).unwrap());
+        start(&mut cluster, 0);
+        cluster.await_trusted().unwrap();
+        for file in
+            dirs.iter().flat_map(|dir| ["INCARNATION", "INCARNATION.spare"].map(|name| dir.join(name)))
+        {
+            assert_eq!(fs::read_to_string(file).unwrap(), "second\nsecond\n");
+        }
+    }
+}
+
+#[test]
+fn a_restore_replaces_no_store_in_which_another_notary_is_at_work() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 0");
+    back_up(&cluster, 3);
+    stop(&mut cluster, 0);
+    let [own, others] = [0, 1].map(|host| cluster.node(&format!("notary-{host}")).unwrap().dir.join("store"));
+    fs::remove_dir_all(&own).and_then(|()| std::os::unix::fs::symlink(others, own)).unwrap();
+    let said = on_host(&cluster, 0, "restore --this-host host-0.tar").unwrap_err();
+    assert!(said.contains("another notary keeps its store"), "{said}");
 }
 
 #[test]
