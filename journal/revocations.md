@@ -15,9 +15,19 @@ They were weighed by argument.
 | Have `restore` read the ledger that it replaces | That ledger may be the damaged thing, and root would replay a log that the node's user wrote. |
 | A small file, kept current (chosen) | It needs no new command, so it works in format 4 too. |
 
+## A coordinator with no list
+
+One whose disk was new [answered before the others had logged theirs](bugs/new-disk-serves-before-recall.md). From format 7 on, each fetches those lists and logs them too. It does so at each start from a whole restore until the confirmation, and needs answers from a majority.
+
+| Option | Why not |
+|---|---|
+| Wait until every other says that its list is logged | One that is dead, or cut off from the leader, would stop the grid. |
+| Log a mark for each list, and answer once a majority's are there | It needs a new table in the ledger, and does not wait for the one coordinator that has the newest list. |
+| Ask at every start | Each restart beside a silent host would take 2 s longer. |
+
 ## Limits
 
 - If no coordinator's disk survives, or all go back to snapshots, nothing has the revocations. No design can recover them.
 - The coordinator that takes a revocation saves it before it answers. The others, and convictions, follow within two seconds.
-- A coordinator whose disk was lost has no list. If such coordinators make a majority, they answer before one with a list has started.
+- A coordinator whose disk was lost has no list. If such coordinators make a majority, they answer without the list of one that is silent for 2 s.
 - A conviction comes back as an operator's suspension, without its evidence. From format 6 on, [an old list undoes no pardon](standings.md).

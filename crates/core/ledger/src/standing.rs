@@ -26,6 +26,16 @@ pub struct Standing {
     is_barred: bool,
 }
 
+impl Standing {
+    /// That of a result which was unpublished before the ledger counted publications.
+    pub const FIRST_BAR: Self = Self { admissions: 0, is_barred: true };
+
+    /// Whether it is suspended, or not public.
+    pub fn is_barred(self) -> bool {
+        self.is_barred
+    }
+}
+
 pub(crate) type Standings = OrdMap<Barrable, Record>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

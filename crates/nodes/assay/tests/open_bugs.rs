@@ -80,25 +80,5 @@ fn nested_passes_on_small_notaries() {
 
 #[test]
 fn new_disk_serves_before_recall() {
-    expect_failure("new-disk-serves-before-recall", "answered 200");
-}
-
-#[test]
-fn unpublished_before_activate_returns() {
-    expect_failure_after("0.6.0", "unpublished-before-activate-returns", "public=True");
-}
-
-#[test]
-fn activate_hides_published_result() {
-    expect_failure_after("0.6.0", "activate-hides-published-result", "public=False");
-}
-
-#[test]
-fn authority_replaced_by_older_release_returns() {
-    expect_failure_after("0.6.0", "authority-replaced-by-older-release-returns", "installed");
-}
-
-#[test]
-fn upgraded_host_has_no_spare() {
-    expect_failure_after("0.6.0", "upgraded-host-has-no-spare", "stays out");
+    expect_failure_after("0.7.0", "new-disk-serves-before-recall --earlier-format", "answered 200");
 }

@@ -105,6 +105,7 @@ async fn answer(
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
         (Requester::Notary(_), Ask::RevokedTokens) => {
+            shared.barred.check_is_logged().map_err(|_| Unavailable::CatchingUp)?;
             match replica.read(|ledger| crate::rotation::void_tokens(shared, ledger)).await? {
                 Ok(tokens) => Reply::RevokedTokens(tokens),
                 Err(problem) => Reply::Unavailable(problem.message),

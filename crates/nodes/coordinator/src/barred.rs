@@ -5,6 +5,8 @@
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
 //! From format 6 on it has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
 
+pub(crate) mod peers;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
@@ -18,7 +20,10 @@ use std::{
 use anyhow::Context;
 use assay_api::{Cause, Problem};
 use assay_commitment::Hash;
+use assay_dataflow::JobId;
+use assay_https::OwnIncarnation;
 use assay_ledger::{Admin, Barrable, Command, Ledger, Standing};
+use assay_protocol::Incarnation;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
@@ -53,6 +58,9 @@ struct List {
     /// The latest of each. JSON has no map with such keys.
     #[serde(default)]
     standings: BTreeSet<(Barrable, Standing)>,
+    /// Every result that has been public since the grid first had standings. `None` until it has.
+    #[serde(default)]
+    once_public: Option<BTreeSet<JobId>>,
 }
 
 impl List {
@@ -65,6 +73,9 @@ impl List {
         self.invitations.extend(other.invitations);
         self.accounts.extend(other.accounts);
         self.standings.extend(other.standings);
+        if let Some(others) = other.once_public {
+            self.once_public.get_or_insert_default().extend(others);
+        }
         // Of equal keys the map keeps the last, which is the latest.
         self.standings = BTreeMap::from_iter(self.standings).into_iter().collect();
         self
@@ -78,7 +89,24 @@ impl List {
             // It counts no pardons, so what is listed of an account could pass for later than one.
             kept.standings.retain(|(it, _)| !matches!(it, Barrable::Account(_)));
         }
+        if ledger.format() >= 6 || kept.once_public.is_some() {
+            kept.once_public.get_or_insert_default().extend(public_results(ledger));
+        }
         kept.union(Self::of(ledger))
+    }
+
+    /// What was unpublished before format 6 has no standing. It shows as public in a `restored` ledger, and in none since.
+    fn uncounted_bars(&self, restored: &Ledger) -> Self {
+        let Some(once_public) = self.once_public.as_ref().filter(|_| restored.format() < 6) else {
+            return Self::default();
+        };
+        let withdrawn = public_results(restored).filter(|id| !once_public.contains(id));
+        let standings = withdrawn.map(|id| (Barrable::Result(id), Standing::FIRST_BAR)).collect();
+        Self { standings, ..Self::default() }
+    }
+
+    fn hides(&self, id: JobId) -> bool {
+        self.standings.iter().any(|(it, standing)| *it == Barrable::Result(id) && standing.is_barred())
     }
 
     fn of(ledger: &Ledger) -> Self {
@@ -97,6 +125,7 @@ impl List {
                 .map(|(_, it)| it.name.clone())
                 .collect(),
             standings: ledger.standings().collect(),
+            once_public: None,
         }
     }
 
@@ -126,10 +155,16 @@ impl List {
     }
 }
 
+fn public_results(ledger: &Ledger) -> impl Iterator<Item = JobId> {
+    ledger.jobs().filter(|job| job.publication.is_some()).map(|job| job.id)
+}
+
 /// One coordinator's two lists.
 pub(crate) struct Barred {
     before_restore: Option<List>,
     pub is_logged: AtomicBool,
+    pub has_peers_lists: AtomicBool,
+    incarnation: OwnIncarnation,
     current: Arc<Mutex<CurrentList>>,
 }
 
@@ -139,7 +174,7 @@ struct CurrentList {
 }
 
 impl Barred {
-    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+    pub fn open(dir: &Path, incarnation: OwnIncarnation) -> anyhow::Result<Self> {
         let before_restore = List::read(dir, BARRED_BEFORE_RESTORE).with_context(|| {
             format!(
                 "{} is damaged. Delete it, and see that what was revoked since the backup still is",
@@ -155,6 +190,8 @@ impl Barred {
         Ok(Self {
             before_restore: is_restored.then(|| list.clone()),
             is_logged: (!is_restored).into(),
+            has_peers_lists: false.into(),
+            incarnation,
             current: Arc::new(Mutex::new(CurrentList { list, is_saved: false })),
         })
     }
@@ -162,12 +199,36 @@ impl Barred {
     /// Fails while the ledger may let in somebody who was shut out before a restore.
     pub fn check_is_logged(&self) -> Result<(), Problem> {
         let why = "this coordinator is repeating the revocations that a restore has undone";
-        self.is_logged.load(SeqCst).then_some(()).ok_or_else(|| Cause::Unavailable.because(why))
+        if self.incarnation.get().is_none() {
+            return Err(Cause::Unavailable.because(assay_raft::Unavailable::CatchingUp));
+        }
+        let has_all = self.has_peers_lists.load(SeqCst) || !self.may_be_restored();
+        (has_all && self.is_logged.load(SeqCst)).then_some(()).ok_or_else(|| Cause::Unavailable.because(why))
+    }
+
+    /// Each whole restore begins a new incarnation.
+    fn may_be_restored(&self) -> bool {
+        self.incarnation.get() != Some(&Incarnation::first())
+    }
+
+    /// Fails if `ledger` would not count a publication of this result, so that the list would undo it later.
+    pub async fn check_may_publish(&self, ledger: &Ledger, id: JobId) -> Result<(), Problem> {
+        if ledger.format() < 6 && self.current.lock().await.list.hides(id) {
+            return Err(Cause::Conflict.because(
+                "this result was unpublished before the grid went back to a backup of an earlier format. Run `assay cluster \
+                 activate`, which hides it, and then publish it",
+            ));
+        }
+        Ok(())
     }
 }
 
-/// Logs the list from before a restore, and then keeps the list on the disk current. It never returns.
+/// Logs the lists from before a restore, and then keeps the list on the disk current. It never returns.
 pub(crate) async fn keep_current(shared: Arc<Shared>) {
+    while let Err(why) = peers::log_peers_lists(&shared).await {
+        tracing::debug!(%why, "cannot repeat the other coordinators' revocations yet");
+        tokio::time::sleep(LEDGER_POLL).await;
+    }
     if let Some(list) = &shared.barred.before_restore {
         while let Err(why) = log_again(&shared, list).await {
             tracing::debug!(%why, "cannot repeat the revocations yet");
@@ -184,6 +245,18 @@ pub(crate) async fn keep_current(shared: Arc<Shared>) {
 }
 
 async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
+    if !shared.barred.is_logged.load(SeqCst) {
+        let uncounted = shared.replica.read(|ledger| list.uncounted_bars(ledger)).await?;
+        log(shared, list).await?;
+        let mut current = shared.barred.current.lock().await;
+        *current = CurrentList { list: current.list.clone().union(uncounted), is_saved: false };
+        shared.barred.is_logged.store(true, SeqCst);
+    }
+    try_to_save(shared).await?;
+    Ok(tokio::fs::remove_file(shared.config.dir.join(BARRED_BEFORE_RESTORE)).await?)
+}
+
+async fn log(shared: &Shared, list: &List) -> anyhow::Result<()> {
     let commands = shared.replica.read(|ledger| list.commands_for(ledger)).await?;
     if !commands.is_empty() {
         tracing::warn!(
@@ -194,9 +267,7 @@ async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
         // Workers are admitted by this coordinator's own copy of the ledger, which a read brings up to date.
         shared.replica.read(|_| ()).await?;
     }
-    shared.barred.is_logged.store(true, SeqCst);
-    try_to_save(shared).await?;
-    Ok(tokio::fs::remove_file(shared.config.dir.join(BARRED_BEFORE_RESTORE)).await?)
+    Ok(())
 }
 
 /// A ledger can also go back with no restore, and one of an earlier format takes no recall until it has been migrated.

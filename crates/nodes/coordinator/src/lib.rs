@@ -98,7 +98,6 @@ impl Coordinator {
         config.check()?;
         let stamped = folder_format::check(&config)?;
         backup::check_is_no_backup(&config.dir)?;
-        let barred = barred::Barred::open(&config.dir)?;
         assay_raft::set_aside_if_unreadable(&config.dir, config.raft_members().collect(), &config.key)
             .await?;
         let ports = Ports::bind(&config).await?;
@@ -108,6 +107,7 @@ impl Coordinator {
             &config.key,
         )
         .await?;
+        let barred = barred::Barred::open(&config.dir, replica.incarnation().clone())?;
         let (view, metrics) = (watch::Sender::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {
@@ -131,6 +131,7 @@ impl Coordinator {
         let (session_routes, sessions) = gateway.clone().listen();
         let roster = shared.config.roster.clone();
         let link_routes = Router::new().route(link::PATH, link_route).merge(rotation::routes(shared.clone()));
+        let link_routes = link_routes.merge(barred::peers::routes(shared.clone()));
         let link_routes = only_for(move |key| roster.is_coordinator(key), link_routes);
         let public = PublicCache::default();
         let routers = Routers {

@@ -385,6 +385,38 @@ async fn no_worker_is_admitted_until_the_revocations_from_before_a_restore_are_l
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_a_coordinator_with_no_list_logs_a_slower_ones_and_waits_for_no_dead_one() {
+    use std::sync::atomic::Ordering::SeqCst;
+
+    let (mut grid, invitation) = (Grid::start().await, Hash::of(b"revoked"));
+    let (with_list, list) = (
+        grid.node(1).config.dir.clone(),
+        serde_json::json!({"tokens": [], "invitations": [invitation], "accounts": []}).to_string(),
+    );
+    grid.commit(Command::Activate(assay_ledger::Format::V7)).await;
+    grid.restart(|dir| {
+        assay_https::OwnIncarnation::write(dir, &"second".parse().unwrap()).unwrap();
+        if dir == with_list {
+            std::fs::write(dir.join("BARRED.before-restore"), &list).unwrap();
+        }
+    })
+    .await;
+    until(|| (0..3).all(|member_id| grid.node(member_id).barred.check_is_logged().is_ok())).await;
+
+    // Only now does the ledger know the invitation, so it is as if neither had begun to log.
+    grid.commit(Command::Admin(Admin::Invite { invitation, account: "eve".into(), expires: None })).await;
+    grid.node(1).barred.is_logged.store(false, SeqCst);
+    grid.node(0).barred.has_peers_lists.store(false, SeqCst);
+    grid.crash(2);
+    let node = grid.node(0);
+    assert!(node.barred.check_is_logged().is_err());
+    let log = async { while crate::barred::peers::log_peers_lists(node).await.is_err() {} };
+    tokio::time::timeout(harness::TEST_TIMEOUT, log).await.unwrap();
+    assert!(node.barred.check_is_logged().is_ok());
+    assert!(node.replica.peek(|ledger| ledger.members().invitations()[&invitation].revoked));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_status_of_a_job_that_the_scheduler_has_set_aside_says_so() {
     use assay_protocol::FailureKind;
     use assay_scheduler::{JobActivity, Outage};

@@ -1,0 +1,55 @@
+//! Restores of a backup from before the ledger counted publications.
+
+use assay_lab::waiting::block_on;
+
+use super::*;
+
+/// A new grid of one host, as if release 0.6.0 had created it.
+fn cluster_of_format_5() -> Cluster {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let newest = format!("first_format = {}", assay_protocol::FORMATS.newest);
+    for role in ROLES {
+        cluster.destroy(&format!("{role}-0")).unwrap();
+        let config = cluster.dir().join(format!("config/{role}-0.toml"));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace(&newest, "first_format = 5"))
+            .unwrap();
+    }
+    let mut format = assay().command(["coordinator", "format", "--config", "config/coordinator-0.toml"]);
+    format.current_dir(cluster.dir()).succeed().unwrap();
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    cluster
+}
+
+fn activate(cluster: &Cluster) {
+    until("the activation", TIMEOUT, || Ok(run(cluster, "cluster activate").ok())).unwrap();
+}
+
+#[test]
+fn what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation() {
+    let mut cluster = cluster_of_format_5();
+    let jobs @ [early, late, kept] = [1, 2, 3].map(|seed| finished_job(&cluster, seed));
+    jobs.iter().for_each(|job| _ = run(&cluster, &format!("job publish {job}")).unwrap());
+    back_up(&cluster, 1);
+    run(&cluster, &format!("job unpublish {early}")).unwrap();
+    activate(&cluster);
+    run(&cluster, &format!("job unpublish {late}")).unwrap();
+
+    stop(&mut cluster, 0);
+    on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+    let publish = |job| run(&cluster, &format!("job publish {job}"));
+    assert!(publish(late).unwrap_err().contains("assay cluster activate"));
+
+    activate(&cluster);
+    let await_page = |job: JobId, status: u16| {
+        let url = format!("{}/v1/public/results/{job}", cluster.manifest().api[0]);
+        let has_status = || Ok((block_on(reqwest::get(&url))?.status() == status).then_some(()));
+        until(&format!("the page of {job} to be a {status}"), TIMEOUT, has_status).unwrap();
+    };
+    [early, late].into_iter().for_each(|job| await_page(job, 404));
+    publish(late).unwrap();
+    [late, kept].into_iter().for_each(|job| await_page(job, 200));
+}
