@@ -58,6 +58,9 @@ struct List {
     /// The latest of each. JSON has no map with such keys.
     #[serde(default)]
     standings: BTreeSet<(Barrable, Standing)>,
+    /// Those of accounts, while the ledger is of a format that counts no pardons. They could pass for later than one.
+    #[serde(default)]
+    dormant: BTreeSet<(Barrable, Standing)>,
     /// Every result that has been public since the grid first had standings. `None` until it has.
     #[serde(default)]
     once_public: Option<BTreeSet<JobId>>,
@@ -73,6 +76,7 @@ impl List {
         self.invitations.extend(other.invitations);
         self.accounts.extend(other.accounts);
         self.standings.extend(other.standings);
+        self.dormant.extend(other.dormant);
         if let Some(others) = other.once_public {
             self.once_public.get_or_insert_default().extend(others);
         }
@@ -86,8 +90,11 @@ impl List {
         let mut kept = self.clone();
         kept.accounts.retain(|name| ledger.members().find(name).is_none());
         if ledger.format() < 6 {
-            // It counts no pardons, so what is listed of an account could pass for later than one.
-            kept.standings.retain(|(it, _)| !matches!(it, Barrable::Account(_)));
+            kept.dormant.extend(kept.standings.extract_if(.., |(it, _)| matches!(it, Barrable::Account(_))));
+        } else {
+            // They may raise the count of a suspension that the ledger has, and must begin none.
+            let suspended = |it: &Barrable| matches!(it, Barrable::Account(name) if is_suspended(ledger, name) == Some(true));
+            kept.standings.extend(kept.dormant.extract_if(.., |(it, _)| suspended(it)));
         }
         if ledger.format() >= 6 || kept.once_public.is_some() {
             kept.once_public.get_or_insert_default().extend(public_results(ledger));
@@ -125,7 +132,7 @@ impl List {
                 .map(|(_, it)| it.name.clone())
                 .collect(),
             standings: ledger.standings().collect(),
-            once_public: None,
+            ..Self::default()
         }
     }
 
@@ -140,7 +147,7 @@ impl List {
             .accounts
             .iter()
             .filter(|&name| ledger.format() < 6 || !counted.contains(&Barrable::Account(name.clone())))
-            .filter(|name| members.find(name).is_some_and(|id| !members.account(id).suspended));
+            .filter(|name| is_suspended(ledger, name) == Some(false));
         let revocations =
             tokens.copied().map(Admin::RevokeToken).chain(invitations.copied().map(Admin::RevokeInvitation));
         revocations
@@ -153,6 +160,10 @@ impl List {
     fn recalls_for(&self, ledger: &Ledger) -> Vec<Command> {
         self.standings.iter().filter_map(|(subject, listed)| ledger.due_recall(subject, *listed)).collect()
     }
+}
+
+fn is_suspended(ledger: &Ledger, name: &str) -> Option<bool> {
+    ledger.members().find(name).map(|id| ledger.members().account(id).suspended)
 }
 
 fn public_results(ledger: &Ledger) -> impl Iterator<Item = JobId> {

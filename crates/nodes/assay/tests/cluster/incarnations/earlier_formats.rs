@@ -1,4 +1,4 @@
-//! Restores of a backup from before the ledger counted publications.
+//! Restores of a backup from before the ledger counted publications and pardons.
 
 use assay_lab::waiting::block_on;
 
@@ -22,6 +22,13 @@ fn cluster_of_format_5() -> Cluster {
     cluster
 }
 
+fn restore(cluster: &mut Cluster, file: &str) {
+    stop(cluster, 0);
+    on_host(cluster, 0, &format!("restore --whole-grid {file}")).unwrap();
+    start(cluster, 0);
+    cluster.await_trusted().unwrap();
+}
+
 fn activate(cluster: &Cluster) {
     until("the activation", TIMEOUT, || Ok(run(cluster, "cluster activate").ok())).unwrap();
 }
@@ -36,10 +43,7 @@ fn what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation()
     activate(&cluster);
     run(&cluster, &format!("job unpublish {late}")).unwrap();
 
-    stop(&mut cluster, 0);
-    on_host(&cluster, 0, "restore --whole-grid host-0.tar").unwrap();
-    start(&mut cluster, 0);
-    cluster.await_trusted().unwrap();
+    restore(&mut cluster, "host-0.tar");
     let publish = |job| run(&cluster, &format!("job publish {job}"));
     assert!(publish(late).unwrap_err().contains("assay cluster activate"));
 
@@ -52,4 +56,29 @@ fn what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation()
     [early, late].into_iter().for_each(|job| await_page(job, 404));
     publish(late).unwrap();
     [late, kept].into_iter().for_each(|job| await_page(job, 200));
+}
+
+#[test]
+fn a_suspension_and_a_pardon_outlast_a_return_to_format_5_and_the_next_restore() {
+    let mut cluster = cluster_of_format_5();
+    let order =
+        |cluster: &Cluster, lines: &str| lines.split("; ").for_each(|it| _ = run(cluster, it).unwrap());
+    order(&cluster, "invitation create bob; invitation create eve");
+    back_up_on(&cluster, 1, "monday");
+    activate(&cluster);
+    order(&cluster, "account suspend eve; account pardon eve; account suspend bob; account pardon bob");
+    back_up_on(&cluster, 1, "tuesday");
+    order(&cluster, "account suspend eve; account suspend bob");
+    for day in ["monday", "tuesday"] {
+        restore(&mut cluster, &format!("{day}-0.tar"));
+        if day == "monday" {
+            order(&cluster, "account pardon bob");
+            activate(&cluster);
+            // An operator's order has the list saved before it is answered.
+            order(&cluster, "invitation create joe; account suspend joe");
+        }
+        let accounts = block_on(cluster.client().accounts()).unwrap();
+        let is_suspended = |name| accounts.iter().find(|account| account.name == name).unwrap().suspended;
+        assert_eq!(["eve", "bob"].map(is_suspended), [true, false], "{day}");
+    }
 }
