@@ -65,7 +65,7 @@ nothing, as it may never have been committed, while the final entry proves that 
 are up wait for A or B. The argument above shows that they have to: otherwise C and D could be rolled back to when E was demoted. A member
 that had *crashed* never could stand in, so this is new only for one that was paused or cut off. To keep it rare, a member is demoted only after 10 s,
 and only if it alone is silent, so a split of three against two demotes nobody. With three members nobody is demoted, because
-"the leader dies as a cut heals" is the everyday failure there.
+"the leader dies as a cut heals" is the everyday failure there. The silence [counts across leaders](bugs/changing-leaders-demote-nobody.md).
 
 The three seconds for which a roll used to wait for latecomers are gone: they only made the loss less likely.
 

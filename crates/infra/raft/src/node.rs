@@ -127,7 +127,7 @@ impl<M: StateMachine> RaftNode<M> {
         if to == self.member_id {
             tokio::time::timeout(timeout, self.serve(request)).await.map_err(|_| CallFailure::NoReply)
         } else {
-            self.transport.call(to, request, timeout).await
+            self.transport.call(to, request, timeout).await.inspect(|_| self.probes.note_answer(to))
         }
     }
 

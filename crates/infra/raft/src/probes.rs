@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 use tokio::time::Instant;
 
 use crate::{
-    params::{CUT_OFF_MIN, SLOW_SYNC_MAX, SLOW_SYNC_MIN},
+    params::{CUT_OFF_MIN, DEMOTE_AFTER, SLOW_SYNC_MAX, SLOW_SYNC_MIN},
     recovery::{MemberId, MemberSet},
     wire::ProbeAnswer,
 };
@@ -35,6 +35,8 @@ pub struct Probes(Mutex<Findings>);
 struct Findings {
     /// `None` if the probe has failed.
     answers: BTreeMap<MemberId, Option<ProbeAnswer>>,
+    /// When each member last answered a probe, or any other call of this process.
+    answered_at: BTreeMap<MemberId, Instant>,
     /// Since when this member has had a leader that its probes do not reach.
     leader_unreached_since: Option<Instant>,
     made_way_at: Option<Instant>,
@@ -57,6 +59,18 @@ impl Probes {
     /// Whether our leader has long been out of reach, though it reaches us.
     pub fn is_leader_unreached(&self) -> bool {
         self.0.lock().unwrap().leader_unreached_since.is_some_and(|since| since.elapsed() > CUT_OFF_MIN)
+    }
+
+    pub fn note_answer(&self, member_id: MemberId) {
+        self.0.lock().unwrap().answered_at.insert(member_id, Instant::now());
+    }
+
+    /// Whether probes of `member_id` fail, and it has long given no answer. One that has given none since we started counts too:
+    /// otherwise members that restart in turn would never find anybody long gone.
+    pub fn is_long_gone(&self, member_id: MemberId) -> bool {
+        let findings = self.0.lock().unwrap();
+        findings.answers.get(&member_id).is_some_and(Option::is_none)
+            && findings.answered_at.get(&member_id).is_none_or(|at| at.elapsed() > DEMOTE_AFTER)
     }
 
     fn members(&self, counts: impl Fn(Option<&ProbeAnswer>) -> bool) -> MemberSet {

@@ -136,7 +136,11 @@ impl<M: StateMachine> RaftNode<M> {
         }
         // When several are silent, the network may be split, and the next majority may need any of them.
         let member_id = silent.iter().next().filter(|_| silent.len() == 1)?;
-        let is_gone = silence(member_id).unwrap_or_else(|| leading_since.elapsed()) > DEMOTE_AFTER;
+        let is_gone = match silence(member_id) {
+            Some(silence) => silence > DEMOTE_AFTER,
+            // Heartbeats tell only of our own term. The silence before it counts too, however often the leader has changed.
+            None => leading_since.elapsed() > DEMOTE_AFTER || self.probes.is_long_gone(member_id),
+        };
         (is_gone && voters.len() >= 5 && voters.len() % 2 == 1).then_some(voters - silent)
     }
 

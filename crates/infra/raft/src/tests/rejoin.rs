@@ -195,6 +195,45 @@ async fn five_restart_without_one_that_was_dead_before_even_if_two_disks_are_los
     assert_eq!(cluster.at(dead).read(values).await, Ok(vec![7]));
 }
 
+/// No member leads, or even runs, for as long as a demotion takes.
+#[tokio::test(start_paused = true)]
+async fn five_restart_without_one_that_was_dead_while_the_others_restarted_in_turn() {
+    let cluster: Cluster = Cluster::ready(5).await;
+    let [a, b, c, d, dead] = cluster.roles().await;
+    let rest = [a, b, c, d];
+    cluster.at(a).propose(7).await.unwrap();
+    cluster.stop([dead]).await;
+    let died = tokio::time::Instant::now();
+    while died.elapsed() < 3 * DEMOTE_AFTER {
+        let leader = cluster.settle(rest).await;
+        for id in rest.into_iter().filter(|&id| id != leader).chain([leader]) {
+            cluster.stop([id]).await;
+            cluster.start([id]).await;
+            cluster.settle(rest).await;
+        }
+    }
+
+    cluster.stop([a, b]).await;
+    cluster.start([a, b]).await;
+    cluster.settle(rest).await;
+    assert_eq!(cluster.at(a).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_demotes_nobody_whom_it_has_lately_heard() {
+    let cluster: Cluster = Cluster::ready(5).await;
+    let [leader, a, b, c, away] = cluster.roles().await;
+    wait(2 * DEMOTE_AFTER.as_secs()).await;
+    cluster.isolate(away);
+    cluster.isolate(leader);
+    cluster.settle([a, b, c]).await;
+    cluster.heal();
+    cluster.isolate(away);
+    cluster.settle([leader, a, b, c]).await;
+    wait(2).await;
+    assert!(cluster.at(a).voters().contains(away));
+}
+
 #[tokio::test(start_paused = true)]
 async fn backups_that_call_a_member_demoted_do_not_hide_its_return() {
     let (cluster, back, rest @ [_, a, b, _]) = with_one_demoted().await;
