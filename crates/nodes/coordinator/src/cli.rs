@@ -39,7 +39,11 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
             let mut coordinator = Coordinator::start(Config::read(&file.config)?, catalog).await?;
             let ended = tokio::select! {
                 failure = coordinator.failed() => failure,
-                interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+                interrupted = tokio::signal::ctrl_c() => {
+                    interrupted?;
+                    tracing::info!("the coordinator stops, since it was sent SIGINT");
+                    Ok(())
+                }
             };
             coordinator.shutdown().await;
             ended
