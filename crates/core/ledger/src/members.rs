@@ -2,6 +2,8 @@
 //!
 //! A worker's key costs nothing to make, so nothing that matters is decided by key. The operator admits *accounts*.
 
+use std::collections::BTreeSet;
+
 use assay_commitment::{Hash, NodeId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -173,6 +175,12 @@ impl Members {
     pub fn admit(&self, worker: NodeId) -> Result<AccountId, Refusal> {
         let invitation = self.workers.get(&worker).ok_or(Refusal::UnknownWorker)?;
         self.usable(invitation).map(|invitation| invitation.account)
+    }
+
+    /// The workers that have enrolled, and may not take part now, in order.
+    pub fn barred_workers(&self) -> Vec<NodeId> {
+        let unusable = BTreeSet::from_iter(self.invitations.keys().filter(|it| self.usable(it).is_err()));
+        self.workers.iter().filter(|(_, it)| unusable.contains(it)).map(|(&worker, _)| worker).collect()
     }
 
     /// The account of a worker, admitted or not.

@@ -122,6 +122,16 @@ pub enum Ask {
         /// What they take of its disk.
         bytes: u64,
     },
+    /// Notaries only, from format 7: the workers that were admitted, and no longer are. Read linearizably.
+    BarredWorkers {
+        /// The [hash](barred_workers_hash) of the list that the notary has.
+        known: Hash,
+    },
+}
+
+/// Names a list of [`Reply::BarredWorkers`].
+pub fn barred_workers_hash(workers: &[NodeId]) -> Hash {
+    Hash::of_value("assay barred workers", &workers)
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
@@ -222,6 +232,8 @@ pub enum Reply {
     },
     /// The bytes of every job that has any room.
     Grants(Vec<(JobId, u64)>),
+    /// The workers of suspended accounts and of revoked invitations, in order. `None` if that is the list that the notary has.
+    BarredWorkers(Option<Vec<NodeId>>),
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.

@@ -30,7 +30,7 @@ mod version;
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
 pub use ask::{
     Access, Ask, ClientCapability, Credit, Denial, EarlyMapper, Fate, Finalization, OpenBackup,
-    PersistedOutput, Reply, Standing, StorageAck, Trouble,
+    PersistedOutput, Reply, Standing, StorageAck, Trouble, barred_workers_hash,
 };
 pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
@@ -48,8 +48,8 @@ pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use reach::{Handle, INTRODUCERS_MAX, Reach, can_connect};
 pub use session::{
-    Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Passed, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
-    UPLINK_TIMING_BYTES_MAX, Welcome,
+    Holding, Inventory, Join, KEY_IN_USE, KEY_OF_ANOTHER_ACCOUNT, Passed, Report, ToCoordinator, ToRunner,
+    UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX, Welcome,
 };
 pub use skew::LargePiece;
 pub use storage::{Copies, DISK_BLOCK_BYTES, Needed, StorageState, in_whole_blocks};

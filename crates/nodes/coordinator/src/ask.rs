@@ -111,6 +111,11 @@ async fn answer(
                 Err(problem) => Reply::Unavailable(problem.message),
             }
         }
+        (Requester::Notary(_), Ask::BarredWorkers { known }) => {
+            shared.barred.check_is_logged().map_err(|_| Unavailable::CatchingUp)?;
+            let workers = replica.read(|ledger| ledger.members().barred_workers()).await?;
+            Reply::BarredWorkers((assay_protocol::barred_workers_hash(&workers) != known).then_some(workers))
+        }
         (Requester::Notary(_), Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;

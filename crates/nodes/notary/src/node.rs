@@ -104,7 +104,7 @@ impl NotaryNode {
             services.spawn(notary.clone().keep_confirming_inputs(client.clone(), coordinator.peer.clone()));
         }
         let (kept, own_roster) = (notary.clone(), roster.clone());
-        let dir = config.dir.clone();
+        let (dir, barred) = (config.dir.clone(), role.barred.clone());
         let own_moves = config.store_moves.unwrap_or(0);
         services.spawn(async move {
             let note_moves = |moves| {
@@ -123,6 +123,7 @@ impl NotaryNode {
                 kept.keep_measuring(dir),
                 kept.keep_marking(refilling, catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
+                barred.follow(&kept.asker, &kept.store),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()
             );

@@ -1,5 +1,6 @@
 //! A notary's role as a runner. It is reached over HTTPS, has the store at hand, and never dials a worker.
 
+mod barred;
 mod routes;
 mod through;
 mod uploads;
@@ -19,7 +20,7 @@ use assay_runner::{
 use axum::Router;
 use tokio::sync::{Mutex, Semaphore};
 
-use self::{through::PassThrough, uploads::Uploads};
+use self::{barred::BarredWorkers, through::PassThrough, uploads::Uploads};
 
 /// How many requests for pieces may wait for each core. Any more are told to come back later.
 const WAITING_REQUESTS_PER_CORE: usize = 256;
@@ -48,20 +49,22 @@ pub struct NotaryRole {
     calls: Mutex<StreamListener>,
     uploads: Arc<Uploads>,
     through: Arc<PassThrough>,
+    pub(crate) barred: Arc<BarredWorkers>,
 }
 
 impl NotaryRole {
     /// The role, and the routes that its server must offer to nodes.
     pub fn new(peer: Peer, service: Arc<dyn NotaryService>, cores: u32) -> (Arc<Self>, Router) {
         let (calls, call_route) = StreamListener::new(CALLS_BACKLOG);
-        let uploads = Arc::<Uploads>::default();
+        let (uploads, barred) = (Arc::<Uploads>::default(), Arc::<BarredWorkers>::default());
         let role = Arc::new(Self {
             peer,
             service,
             runner: RwLock::default(),
             waiting_requests: Arc::new(Semaphore::new(WAITING_REQUESTS_PER_CORE * cores as usize)),
             calls: calls.into(),
-            through: Arc::new(PassThrough::new(uploads.clone())),
+            through: Arc::new(PassThrough::new(uploads.clone(), barred.clone())),
+            barred,
             uploads,
         });
         (role.clone(), routes::router().route(UPLOADS_PATH, call_route).with_state(role))

@@ -7,18 +7,22 @@
 //! death. So the runner looks for another meanwhile, and goes on with whichever speaks first.
 
 mod dial;
+mod twin;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
-use assay_protocol::{Incompatible, ToCoordinator, ToRunner};
+use assay_protocol::{Incompatible, KEY_IN_USE, ToCoordinator, ToRunner};
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::mpsc,
     time::timeout,
 };
 
-use self::dial::{Dialler, Joined};
+use self::{
+    dial::{Dialler, Joined},
+    twin::Displacements,
+};
 use crate::{
     Attempt, JoinError,
     node::RunnerNode,
@@ -41,6 +45,8 @@ enum SessionError {
     Lost(#[from] Error),
     #[error("the coordinator has been replaced")]
     Replaced,
+    #[error("a newer session has this worker's key")]
+    Displaced,
 }
 
 /// Keeps a session with some coordinator, until the grid refuses this runner for good.
@@ -64,10 +70,12 @@ async fn keep_session(node: &Arc<RunnerNode>, session: &Session) -> Result<Infal
     let mut joined = dialler.find(None).await?;
     // It stays open until the leader has heard of its successor, which is long before it is replaced in turn.
     let mut _abandoned;
+    let mut displacements = Displacements::default();
     loop {
         let Joined { coordinator, mut stream } = joined;
         tracing::info!(coordinator = coordinator.name, "joined the grid");
         let peer = PeerWatch::new(node.heartbeat());
+        let (began, searches) = (Instant::now(), dialler.searches());
         session.send_replace(Some(coordinator.peer.id));
         let successor = tokio::select! {
             biased;
@@ -77,6 +85,11 @@ async fn keep_session(node: &Arc<RunnerNode>, session: &Session) -> Result<Infal
         };
         session.send_replace(None);
         node.attempt_table.disconnect();
+        let is_displaced =
+            matches!(successor, Err(SessionError::Displaced)) && dialler.searches() == searches;
+        if displacements.note(began.elapsed(), is_displaced) {
+            return Err(JoinError::TurnedAway(KEY_IN_USE.into()));
+        }
         joined = match successor {
             Ok(successor) => {
                 _abandoned = stream;
@@ -124,6 +137,7 @@ fn handle_message(
     message: ToRunner,
 ) -> Result<(), SessionError> {
     match message.clone() {
+        ToRunner::Refused(why) if why == KEY_IN_USE => return Err(SessionError::Displaced),
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => dial::accept(node, welcome)?,

@@ -34,8 +34,9 @@ use crate::{
     folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
     memory_limit::MemoryLimit,
+    new_key::{NewKey, Sharing},
     page::Page,
-    params::{RESTART_AFTER, RETRY_AFTER, TICK},
+    params::{RESTART_AFTER, RETRY_AFTER, SHARED_KEY_RETRY_AFTER, TICK},
     progress_log::ProgressLog,
     report::{self, StatusReport, WorkerState},
     sensors::Sensors,
@@ -83,6 +84,7 @@ struct Daemon {
     /// The first request to stop begins the hand-over, and the second ends it.
     stop_requests: u32,
     blocked: Option<Blocked>,
+    new_key: NewKey,
     updater: Updater,
     progress_log: ProgressLog,
     reports: watch::Sender<StatusReport>,
@@ -220,6 +222,7 @@ impl Daemon {
             signals: StopSignals::listen()?,
             stop_requests: 0,
             blocked: None,
+            new_key: NewKey::default(),
             progress_log: ProgressLog::new(),
             reports: watch::Sender::new(report),
             status_wanted: Arc::default(),
@@ -229,9 +232,25 @@ impl Daemon {
     async fn connect_while_allowed(&mut self, configure: Configure<'_>) -> anyhow::Result<()> {
         let mut has_new_key_for = None;
         while let Some(invitation) = self.wait_until_allowed().await {
-            let config = configure(invitation.clone(), &self.settings)?;
-            let may_take_new_key = config.key.is_none() && has_new_key_for.as_ref() != Some(&invitation);
-            match self.run_worker(config).await {
+            let mut config = configure(invitation.clone(), &self.settings)?;
+            let is_key_chosen = config.key.is_some();
+            let may_take_new_key = !is_key_chosen && has_new_key_for.as_ref() != Some(&invitation);
+            config.key = config.key.or_else(|| self.new_key.on_trial());
+            let outcome = self.run_worker(config).await;
+            if let Some(sharing) = outcome.as_ref().err().and_then(|it| self.new_key.after(it, is_key_chosen))
+            {
+                match sharing {
+                    Sharing::TriesNewKey => {
+                        tracing::warn!("{}. It tries a new key", assay_protocol::KEY_IN_USE)
+                    }
+                    Sharing::Waits(why) => {
+                        self.blocked =
+                            Some(Blocked { why, invitation, until: Instant::now() + SHARED_KEY_RETRY_AFTER })
+                    }
+                }
+                continue;
+            }
+            match outcome {
                 Err(error) if needs_new_key(&error) && may_take_new_key => {
                     tracing::info!("{error:#}. The worker takes a new key");
                     self.folder.discard_key().context("cannot replace the worker's key")?;
@@ -413,6 +432,9 @@ impl Daemon {
         self.follow_settings(Some(worker));
         self.sensors.sample(&self.settings);
         let status = worker.status();
+        if status.offline.is_none() {
+            self.new_key.keep(&self.folder);
+        }
         let traffic_bytes = status.sent_bytes + status.received_bytes;
         self.usage.add(traffic_bytes - std::mem::replace(&mut self.counted_bytes, traffic_bytes), today());
         self.count_junk(worker.take_junk_bytes());

@@ -173,6 +173,10 @@ impl WorkerFolder {
         fs::remove_file(self.0.join("key"))
     }
 
+    pub fn replace_key(&self, seed: Hash) -> io::Result<()> {
+        save_key(&self.0.join("key"), seed).map(drop)
+    }
+
     pub fn invitation(&self) -> Option<Invitation> {
         fs::read_to_string(self.0.join("invitation")).ok()?.parse().ok()
     }
@@ -330,12 +334,13 @@ pub fn key_at(path: &Path) -> io::Result<SecretKey> {
         Ok(text) => Ok(SecretKey::from_bytes(
             String::from_utf8_lossy(&text).trim().parse::<Hash>().map_err(damaged)?.0,
         )),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let seed = Hash(rand::random());
-            save(path, format!("{seed}\n").as_bytes(), true).map(|()| SecretKey::from_bytes(seed.0))
-        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => save_key(path, Hash(rand::random())),
         Err(error) => Err(error),
     }
+}
+
+fn save_key(path: &Path, seed: Hash) -> io::Result<SecretKey> {
+    save(path, format!("{seed}\n").as_bytes(), true).map(|()| SecretKey::from_bytes(seed.0))
 }
 
 /// Replaces a file in one step, with one that only its owner can read.

@@ -18,6 +18,7 @@ mod folder;
 mod grid_info;
 mod limits;
 mod memory_limit;
+mod new_key;
 mod page;
 mod params;
 mod progress_log;

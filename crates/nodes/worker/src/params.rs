@@ -8,6 +8,8 @@ use std::time::Duration;
 pub(crate) const TICK: Duration = Duration::from_millis(250);
 /// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// The same, while another PC has its key and it can get no other. Its owner may be moving from that PC to this one.
+pub(crate) const SHARED_KEY_RETRY_AFTER: Duration = Duration::from_secs(300);
 /// The same, after a part of it has panicked.
 pub(crate) const RESTART_AFTER: Duration = Duration::from_secs(10);
 /// A daemon answers once its self-test is done, which can take this long on a PC that is logging in.

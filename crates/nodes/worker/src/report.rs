@@ -140,7 +140,7 @@ fn summarize(state: WorkerState, settings: &Settings, month: &Month, status: &Ru
         }
         (WorkerState::NeedsInvitation, _) => "Waiting for an invitation code".into(),
         (WorkerState::Blocked, why) => format!(
-            "Cannot work: {}. It tries again every hour, and at once if you stop it and start it",
+            "Cannot work: {}. It tries again within an hour, and at once if you stop it and start it",
             why.unwrap_or_default()
         ),
         (WorkerState::Leaving, _) => {

@@ -7,11 +7,19 @@ use std::{
 };
 
 use assay_api::{Admission, Phase, Scope, notary::part_path};
-use assay_commitment::PieceRef;
+use assay_commitment::{Hash, PieceRef, SecretKey};
 use assay_dataflow::JobId;
-use assay_lab::{RunToEnd, waiting::block_on};
+use assay_https::encode_frame;
+use assay_lab::{
+    Cluster, RunToEnd,
+    waiting::{block_on, until},
+};
+use assay_protocol::Peer;
 
-use crate::{Reads, cluster};
+use crate::{
+    Reads, cluster,
+    volunteer::{Pc, TIMEOUT},
+};
 
 /// Sends all of a part but its last byte.
 fn begin_part(upload: JobId, Admission { notaries, capability, .. }: Admission) -> TcpStream {
@@ -71,34 +79,72 @@ fn revoking_a_token_ends_its_transfers_and_on_request_its_jobs() {
     assert!(block_on(root.quotas()).unwrap().iter().all(|usage| usage.uploads.is_empty()));
 }
 
-/// Expected to fail: a holder checks a capability by itself, and hears of no suspension.
-#[test]
-#[should_panic(expected = "its capability still opens the notary")]
-fn a_suspended_worker_can_fetch_no_more() {
-    use assay_commitment::{Hash, SecretKey};
-    use assay_https::encode_frame;
-
-    let mut cluster = cluster("--workers 0 --coordinators 1 --notaries 1");
-    let pc = crate::volunteer::Pc::join(&cluster, "ann", "worker run --keep-running");
-    cluster.await_workers(1).unwrap();
+fn key_of(pc: &Pc) -> SecretKey {
     let seed: Hash = std::fs::read_to_string(pc.dir.join("key")).unwrap().trim().parse().unwrap();
-    let (worker, notary) = (SecretKey::from_bytes(seed.0), cluster.roster().notaries[0].peer.clone());
-    let settings = assay_coordinator::Config::read(&cluster.dir().join("config/coordinator-0.toml")).unwrap();
+    SecretKey::from_bytes(seed.0)
+}
+
+fn grid_key(cluster: &Cluster) -> SecretKey {
+    assay_coordinator::Config::read(&cluster.dir().join("config/coordinator-0.toml")).unwrap().grid_key
+}
+
+/// A request for no pieces, with a fresh capability.
+fn fetch_request(worker: &SecretKey, signer: &SecretKey) -> Vec<u8> {
     let (job, attempt) = (JobId(1), assay_protocol::AttemptId(1));
     let order = assay_protocol::Prefetch { job, attempt, names: Vec::new(), holders: Vec::new() };
     let capability = order.capability(worker.id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
-    let is_admitted = |signer: &SecretKey| {
-        let body = [encode_frame(&signer.sign(capability.clone())), encode_frame(&order.names)].concat();
-        let request = axum::http::Request::post("/v1/pieces").body(body.into()).unwrap();
+    [encode_frame(&signer.sign(capability)), encode_frame(&order.names)].concat()
+}
+
+#[test]
+fn a_suspended_worker_can_fetch_no_more_from_a_notary_until_it_is_pardoned() {
+    let mut cluster = cluster("--workers 0 --coordinators 1 --notaries 1");
+    let pcs = ["ann", "bob"].map(|name| Pc::join(&cluster, name, "worker run --keep-running"));
+    cluster.await_workers(2).unwrap();
+    let ([ann, bob], grid) = (pcs.each_ref().map(key_of), grid_key(&cluster));
+    let notary = cluster.roster().notaries[0].peer.clone();
+    let fetch = |worker: &SecretKey| {
+        let request =
+            axum::http::Request::post("/v1/pieces").body(fetch_request(worker, &grid).into()).unwrap();
         block_on(async {
-            assay_https::Client::new(&worker, Default::default()).send(&notary, request).await.is_ok()
+            assay_https::Client::new(worker, Default::default()).send(&notary, request).await.map(drop)
         })
     };
-    assert!(is_admitted(&settings.grid_key) && !is_admitted(&worker));
+    let await_served = |worker| until("the notary to serve it", TIMEOUT, || Ok(fetch(worker).ok())).unwrap();
+    await_served(&ann);
 
     cluster.command(["account", "suspend", "ann"]).succeed().unwrap();
-    pc.await_state("blocked");
-    assert!(!is_admitted(&settings.grid_key), "its capability still opens the notary");
+    let refused = || Ok(fetch(&ann).err().filter(|why| why.to_string().contains("no longer admits you")));
+    until("the notary to refuse it", TIMEOUT, refused).unwrap();
+    await_served(&bob);
+    cluster.command(["account", "pardon", "ann"]).succeed().unwrap();
+    await_served(&ann);
+}
+
+/// Expected to fail: a worker checks a capability by itself, and hears of no suspension.
+#[test]
+#[should_panic(expected = "its capability still opens another worker")]
+fn a_suspended_worker_can_fetch_no_more_from_other_workers() {
+    // No other test has this address, and the system gives out no port so low.
+    const HOLDER: &str = "127.0.37.1:7999";
+    let mut cluster = cluster("--workers 0 --coordinators 1 --notaries 1");
+    let ann = Pc::join(&cluster, "ann", "worker run --keep-running");
+    let bob = Pc::join(&cluster, "bob", &format!("worker run --bind {HOLDER}"));
+    cluster.await_workers(2).unwrap();
+    let (reader, addresses) = (key_of(&ann), vec![HOLDER.parse().unwrap()]);
+    let holder = Peer { id: key_of(&bob).id(), addresses, reach: Default::default(), handles: Vec::new() };
+    cluster.command(["account", "suspend", "ann"]).succeed().unwrap();
+    ann.await_state("blocked");
+
+    let fetch = async || -> anyhow::Result<Vec<u8>> {
+        let endpoint = assay_p2p::Endpoint::bind(&assay_p2p::Config::loopback(), &reader)?;
+        let (mut send, mut receive) = endpoint.connect(&holder).await?.open().await?;
+        send.write_all(&fetch_request(&reader, &grid_key(&cluster))).await?;
+        drop(send);
+        Ok(receive.read_to_end(1).await?)
+    };
+    let served = until("the other worker to serve it", TIMEOUT, || Ok(block_on(fetch()).ok()));
+    assert!(served.is_err(), "its capability still opens another worker");
 }
 
 /// Expected to fail: a quota counts what is stored, and not the room that jobs claim for their results.

@@ -331,20 +331,52 @@ fn a_running_worker_hides_its_address_when_it_is_told_to() {
     await_hidden(1);
 }
 
+fn start_copy(of: &Pc, name: &str) -> Pc {
+    let copy = of.dir.with_file_name(name);
+    fs::create_dir(&copy).unwrap();
+    for file in ["key", "invitation"] {
+        fs::copy(of.dir.join(file), copy.join(file)).unwrap();
+    }
+    Pc::start(copy, "worker run")
+}
+
+fn key_of(pc: &Pc) -> Vec<u8> {
+    fs::read(pc.dir.join("key")).unwrap()
+}
+
 #[test]
-#[should_panic = "both PCs at work"]
-fn known_bug_two_pcs_with_copies_of_one_folder_both_work() {
+fn two_pcs_with_copies_of_one_folder_both_work() {
     let cluster = cluster("--notaries 1 --workers 0");
     let first = Pc::join(&cluster, "ann", "worker run");
     await_cores(&cluster, 1);
-    let copy = cluster.dir().join("copy");
-    fs::create_dir(&copy).unwrap();
-    for file in ["key", "invitation"] {
-        fs::copy(first.dir.join(file), copy.join(file)).unwrap();
-    }
-    let second = Pc::start(copy, "worker run");
-    let key = |pc: &Pc| fs::read(pc.dir.join("key")).ok();
+    let second = start_copy(&first, "copy");
     let both =
-        || Ok(in_fleet(&cluster, "workers").filter(|&count| count == 2 && key(&first) != key(&second)));
-    until("two workers", Duration::from_secs(30), both).expect("both PCs at work");
+        || Ok(in_fleet(&cluster, "workers").filter(|&count| count == 2 && key_of(&first) != key_of(&second)));
+    until("two workers", TIMEOUT, both).expect("both PCs at work");
+    assert!([first, second].iter().any(|pc| pc.log().contains("another PC is using this worker's key")));
+}
+
+#[test]
+fn a_copied_worker_that_can_get_no_new_key_says_why_and_keeps_the_old_one() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let first = Pc::join(&cluster, "ann", "worker run");
+    await_cores(&cluster, 1);
+    // To a new key this is like an invitation that has expired, and the test need not wait for that.
+    let mut unknown: assay_protocol::Invitation =
+        fs::read_to_string(first.dir.join("invitation")).unwrap().trim().parse().unwrap();
+    unknown.secret = assay_commitment::Hash::of(b"unknown");
+    let (dir, key) = (first.dir.clone(), key_of(&first));
+    drop(first);
+    let first = Pc::start(dir, &format!("worker run --invitation {unknown}"));
+    first.await_status(|status| status["offline"].is_null());
+
+    let mut pcs = vec![start_copy(&first, "copy"), first];
+    let gave_way = || Ok(pcs.iter().position(|pc| pc.log().contains("and a new key was refused")));
+    let mut waiting = pcs.remove(until("one PC to give way", TIMEOUT, gave_way).unwrap());
+    waiting.await_state("blocked");
+    assert_eq!([key_of(&waiting), key_of(&pcs[0])], [key.clone(), key]);
+
+    drop(pcs);
+    waiting.process.kill();
+    Pc::start(waiting.dir, "worker run").await_status(|status| status["offline"].is_null());
 }

@@ -8,6 +8,7 @@
 
 use std::{
     collections::BTreeSet,
+    pin::pin,
     sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
@@ -19,9 +20,11 @@ use assay_https::{
 };
 use assay_liveness::{HEARTBEAT_MAX, LEASE, Liveness};
 use assay_protocol::{
-    Assignment, Build, FetchCapability, Incompatible, Join, Report, Roster, ToCoordinator, ToRunner, Welcome,
+    Assignment, Build, FetchCapability, Incompatible, Join, KEY_IN_USE, Report, Roster, ToCoordinator,
+    ToRunner, Welcome,
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Notify, mpsc},
@@ -55,6 +58,8 @@ const TIMED_FRAME_BYTES_MAX: usize = 2 << 20;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
+/// How long a displaced worker's connection stays open, for it to read why. Nothing that it sends is read any more.
+const LAST_WORD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An admitted runner's connection to this gateway.
 pub(super) struct Session {
@@ -124,9 +129,10 @@ pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream
     let (session, outbox) = Session::new(&gateway, runner, terms);
     let id = gateway.register(session.clone());
     let (from, to) = tokio::io::split(stream);
+    let mut speaking = pin!(session.speak(&gateway, to, outbox).fuse());
     tokio::select! {
         Err(ending) = session.listen(&gateway, id, session.peer.watch(from)) => session.end(ending),
-        Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
+        Err(ending) = &mut speaking => session.end(ending),
         () = session.report_silences(&gateway, id) => session.end(CloseReason::LeaseEnded),
         () = session.request_inventory_for_each_leader(&gateway) => {}
         () = session.ended.notified() => {}
@@ -142,6 +148,13 @@ pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream
             | CloseReason::OldSigningKey
     );
     session.tell_leader(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
+    if matches!(ending, CloseReason::Displaced)
+        && !session.is_notary
+        && session.terms.build.outlives_displacement()
+    {
+        session.send(Outgoing::Frame(encode_frame(&ToRunner::Refused(KEY_IN_USE.into()))));
+        let _ = timeout(LAST_WORD_TIMEOUT, speaking).await;
+    }
 }
 
 /// Reads the `Join`, and admits the runner or tells it why not.

@@ -129,7 +129,7 @@ impl FromRequest<Arc<NotaryRole>> for Admitted {
         let node = role.runner.read().unwrap().upgrade().filter(|node| !node.is_stopped());
         let node = node.ok_or((StatusCode::SERVICE_UNAVAILABLE, "this notary has withdrawn".to_owned()))?;
         let mut body = Box::new(body_reader(request.into_body()));
-        let reader = Reader::admit(node.clone(), caller.id, &mut body).await.map_err(forbidden)?;
+        let reader = role.barred.admit(node.clone(), caller.id, &mut body).await.map_err(forbidden)?;
         Ok(Self { node, reader, body })
     }
 }

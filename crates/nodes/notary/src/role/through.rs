@@ -20,7 +20,7 @@ use assay_liveness::LEASE;
 use assay_protocol::{DIAL_BYTES, Passed, Report};
 use assay_runner::{
     RunnerNode,
-    transfer::{Lingering, Reader, read_capability},
+    transfer::{Lingering, read_capability},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -30,7 +30,7 @@ use tokio::{
 };
 use tokio_util::io::ReaderStream;
 
-use super::uploads::Uploads;
+use super::{barred::BarredWorkers, uploads::Uploads};
 
 /// A reply that has begun may fill one window here. Each reader has this many of its own, and may borrow more. Readers that
 /// never read can use up what there is to borrow, and then the others' further replies break off, and are asked for again.
@@ -46,6 +46,7 @@ const REQUEST_PART_BYTES: usize = 1 << 10;
 /// The streams of readers and of holders, and what has passed between them.
 pub struct PassThrough {
     uploads: Arc<Uploads>,
+    barred: Arc<BarredWorkers>,
     /// Dropping a sender closes that reader's stream.
     readers: Mutex<HashMap<NodeId, oneshot::Sender<()>>>,
     holders: Lingering<NodeId, OnceCell<Multiplexed>>,
@@ -72,9 +73,10 @@ struct Passage {
 }
 
 impl PassThrough {
-    pub fn new(uploads: Arc<Uploads>) -> Self {
+    pub fn new(uploads: Arc<Uploads>, barred: Arc<BarredWorkers>) -> Self {
         Self {
             uploads,
+            barred,
             readers: Mutex::default(),
             holders: Lingering::default(),
             shared_windows: Arc::new(Semaphore::new(SHARED_WINDOWS)),
@@ -137,7 +139,7 @@ impl PassThrough {
             Ok::<_, Error>((holder, read_capability(&mut request).await?))
         };
         let (holder, capability) = timeout(LEASE, head).await.map_err(|_| Error::Timeout(LEASE))??;
-        let job = Reader::admit(node.clone(), reader.id, &mut &capability[..]).await?.capability().job;
+        let job = self.barred.admit(node.clone(), reader.id, &mut &capability[..]).await?.capability().job;
         self.check_caps(job, [reader.id, holder])?;
         // A request may cost a summons and a handshake, whether or not it brings anything.
         self.count(job, reader.id, |it| it.other_bytes += DIAL_BYTES);

@@ -95,6 +95,7 @@ impl Coordinator {
                 _ => Fate::NoResult,
             }),
             Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
+            Ask::BarredWorkers { .. } => Reply::BarredWorkers(None),
             Ask::Measured { .. } => Reply::Noted,
             Ask::Charge { piece, .. } => {
                 self.charged.insert(piece);

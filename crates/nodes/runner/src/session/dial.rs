@@ -32,11 +32,17 @@ pub(super) struct Joined {
 pub(super) struct Dialler<'a> {
     node: &'a RunnerNode,
     budget: RetryBudget,
+    searches: u64,
 }
 
 impl<'a> Dialler<'a> {
     pub fn new(node: &'a RunnerNode) -> Self {
-        Self { node, budget: RetryBudget::default() }
+        Self { node, budget: RetryBudget::default(), searches: 0 }
+    }
+
+    /// How often it has begun to look for a session.
+    pub fn searches(&self) -> u64 {
+        self.searches
     }
 
     /// Looks for another session whenever the present one's coordinator is suspect, and stops whenever it speaks.
@@ -61,6 +67,7 @@ impl<'a> Dialler<'a> {
     /// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
     pub async fn find(&mut self, lost: Option<&Member>) -> Result<Joined, JoinError> {
         let node = self.node;
+        self.searches += 1;
         // All the runners of a lost coordinator are here at once.
         let mut pause = if lost.is_some() { backoff(0) } else { Duration::ZERO };
         let is_newcomer = lost.is_none() && node.has_nothing_awaited();
@@ -90,7 +97,7 @@ impl<'a> Dialler<'a> {
                         full.insert(coordinator.peer.id, wait);
                         put_off = Some(put_off.map_or(wait, |other| other.min(wait)));
                     }
-                    Err(why @ (SessionError::Lost(_) | SessionError::Replaced)) => {
+                    Err(why @ (SessionError::Lost(_) | SessionError::Replaced | SessionError::Displaced)) => {
                         tracing::debug!(coordinator = coordinator.name, %why, "no session");
                         self.set_offline(Some(format!("coordinator {}: {why}", coordinator.name)));
                     }
