@@ -58,7 +58,7 @@
 | K35 | A submitter with no quota can fill the store or their share of the ledger, or use notaries' cores for hours. | No bug | The operator's token grants that, and one real job needs most of a grid. Others are refused before any acknowledgement, [cores are shared by submitter](fair-cpu.md), and revoking ends it. |
 | K36 | Floods from many addresses keep others out. One can spend 4% of a volunteer's cap. | No fix | A server cannot tell many strangers from one with many addresses, and no program stops bytes that are sent to its line. Service returns when the flood ends. |
 | K37 | `/metrics` needs no token on its host. | Fixed | [How](bugs/proxy-opens-metrics.md). Test: [`a_proxy_that_adds_no_header_does_not_open_the_metrics_of_its_host`](../crates/infra/api/src/scrapers.rs). |
-| K37 | A convicted worker fetches for 15 minutes more. | Open | [Why](bugs/suspended-worker-fetches-on.md). Test: [`a_suspended_worker_can_fetch_no_more`](../crates/nodes/assay/tests/cluster/revocation.rs). |
+| K37 | A convicted worker fetches for 15 minutes more. | Open | [Notaries now refuse it, and other workers do not](bugs/suspended-worker-fetches-on.md). Test: [`a_suspended_worker_can_fetch_no_more_from_other_workers`](../crates/nodes/assay/tests/cluster/revocation.rs). |
 | K37 | Any token reads every job, and an import's host and path are public. | No bug | No secrecy is promised: every volunteer sees input. |
 | K37 | Old receipts have a URL's query. | No fix | A receipt never changes. [Such a result cannot be published](bugs/old-receipt-published.md). |
 | K38 | A mistyped name, or another's, finds that job for reading. Accounts' names can be look-alikes, or be taken first. | No bug | Any token may read any job, and [no such slip changes one](bugs/deletes-wrong-job.md). A name gives no right, and [nobody is invited to an applicant's account by accident](bugs/stranger-shares-account.md). |
