@@ -106,10 +106,10 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
         reasons.insert(0, "The job waits for earlier ones to end, since they have as many tasks as the grid works on at once.".into());
     }
     reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
-    for notary in
-        shared.config.roster.notaries.iter().filter(|it| view.cut_off_notaries.contains(&it.peer.id))
-    {
-        reasons.insert(0, name_cut_off(&notary.name));
+    let notaries = &shared.config.roster.notaries;
+    let has_other = notaries.iter().any(|it| !view.cut_off_notaries.contains(&it.peer.id));
+    for notary in notaries.iter().filter(|it| view.cut_off_notaries.contains(&it.peer.id)) {
+        reasons.insert(0, name_cut_off(&notary.name, has_other));
     }
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
@@ -145,10 +145,10 @@ fn name_standstill(Standstill { since, steps }: Standstill) -> String {
     format!("The job has not moved by itself since {since}. {}", tried[..steps as usize].join(" "))
 }
 
-fn name_cut_off(notary: &str) -> String {
+fn name_cut_off(notary: &str, has_other: bool) -> String {
+    let effect = if has_other { ", so it gets no work while they can reach another notary" } else { "" };
     format!(
-        "Workers cannot connect to {notary}, so it gets no work while they can reach another notary. \
-         Ask the operator to check its firewall and its public address."
+        "Workers cannot connect to {notary}{effect}. Ask the operator to check its firewall and its public address."
     )
 }
 
