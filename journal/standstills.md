@@ -64,6 +64,7 @@ The last row is the rule's cost. Where no worker finishes anything within the pa
 - **That a read which gets nothing has a bad holder.** It may be queued behind another notary's read. On slow lines that had 331 mappers made again, against 26. An account is now left out only if it serves no notary at all.
 - **That the credible size of an output would do for counting its bytes.** [It was an estimate, and evicted honest PCs.](bugs/standstill-evicts-honest-sender.md)
 - **That every new output is movement.** With the third cause, the policies gave notaries one mapper after another for 20 minutes, and no alarm came.
+- **That a spot check is movement.** [The first step brought some on, and so ended its own alarm.](bugs/spot-checks-hide-standstill.md)
 - **That noting the step is enough to outlast a leader.** With terms of 15 s, none saw a notary starve for long enough, and the job stood for ten hours. A helper that has outlived a leader now gets only seconds.
 
 ## Special cases that stay

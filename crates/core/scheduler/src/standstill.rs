@@ -2,7 +2,7 @@
 //!
 //! The policies predict that room will come and that waits will end. This checks that they do, and uses none of their estimates.
 //! A job *moves* when the ledger takes an outcome that is [new work](is_new_work), or when a notary receives bytes from a worker that it has not had.
-//! Making a lost output again is no movement, or churn would hide every standstill. Nor is a notary's run of what workers should have run.
+//! Making a lost output again is no movement, or churn would hide every standstill. Nor is a spot check, or a notary's run of what workers should have run.
 //!
 //! Each time that it has stood still for its [`patience`], one more step is taken. The earlier ones go on:
 //!
@@ -59,12 +59,9 @@ pub(crate) fn is_new_work(state: &State, job: &Job, id: TaskId, kind: AttemptKin
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => is_unmade,
         AttemptKind::Adjudicate => needs::needs_adjudication(job, id) || !task.auditors.is_empty(),
-        AttemptKind::Copy | AttemptKind::Prefetch => false,
-        AttemptKind::Audit
-        | AttemptKind::SpotCheck
-        | AttemptKind::Seal
-        | AttemptKind::Persist
-        | AttemptKind::Publish => true,
+        // A spot check finishes no task, and a few get through each time that a stuck shuffle's mappers are made again.
+        AttemptKind::Copy | AttemptKind::Prefetch | AttemptKind::SpotCheck => false,
+        AttemptKind::Audit | AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Publish => true,
     }
 }
 

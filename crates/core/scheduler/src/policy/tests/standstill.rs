@@ -58,6 +58,18 @@ fn outputs_that_are_made_again_and_again_hide_no_standstill() {
 }
 
 #[test]
+fn spot_checks_neither_put_off_an_alarm_nor_end_it() {
+    let mut fixture = Fixture::sealed(8);
+    fixture.commit_stage(0);
+    for index in 0..5 {
+        added_in(&mut fixture, PATIENCE_S / 3);
+        let check = fixture.begin(NOTARY, TaskId::new(0, index), AttemptKind::SpotCheck);
+        note_outcome(&mut fixture.state, &fixture.job, check);
+        assert!(index < 3 || is_alarmed(&fixture), "after spot check {index}");
+    }
+}
+
+#[test]
 fn work_that_was_only_slow_gets_more_time_from_then_on() {
     let mut fixture = Fixture::sealed(8);
     let slow = fixture.begin(0, MAPPER, AttemptKind::Produce);
