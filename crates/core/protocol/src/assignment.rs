@@ -137,7 +137,7 @@ pub struct PlanId(pub [u8; 8]);
 pub struct FetchCapability {
     /// The job that the attempt belongs to.
     pub job: JobId,
-    /// What that job was then. A later leader takes the attempt over only if it still is.
+    /// What that job was then, and a mapper's pass. A later leader takes the attempt over only if it still is.
     pub plan: PlanId,
     /// The attempt's task.
     pub task: TaskId,

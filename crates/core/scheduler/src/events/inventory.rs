@@ -195,7 +195,8 @@ fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, capability: &FetchC
         return false;
     };
     // Snapshots of whole disks take the ledger back with no new epoch, and the attempt's term is still among ours.
-    if !job.has_plan(plan) {
+    // And a PC may have slept through the end of its mapper's pass.
+    if !job.has_plan(passes::mix_into(state, job, task, plan)) {
         return false;
     }
     // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.

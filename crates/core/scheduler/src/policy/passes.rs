@@ -9,7 +9,7 @@
 use assay_commitment::PieceRef;
 use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
-use assay_protocol::{AttemptKind, PieceRange};
+use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
 use super::{estimate, eviction, standing};
 use crate::{
@@ -30,6 +30,17 @@ pub(crate) fn is_due(state: &State, job: &Job, id: TaskId) -> bool {
 pub(crate) fn suffices(state: &State, job: &Job, id: TaskId, kept: PieceRange) -> bool {
     let read = state.stage(job.id, id.stage).pass.reducers.among(job.pipeline.consumers(id).len() as u32);
     kept.covers(PieceRange { start: read.start, end: read.end })
+}
+
+/// Mixes a mapper's present pass into the `plan` of its capability, so that no later leader adopts it for a pass whose pieces it does
+/// not keep. A second call gives the job's plan back, if the pass is still the same.
+pub(crate) fn mix_into(state: &State, job: &Job, id: TaskId, plan: PlanId) -> PlanId {
+    let pass = &state.stage(job.id, id.stage).pass;
+    if !pass.is_partial() || state.format < 7 {
+        return plan;
+    }
+    let range = u64::from(pass.reducers.start) << 32 | u64::from(pass.reducers.end);
+    PlanId((u64::from_le_bytes(plan.0) ^ range).to_le_bytes())
 }
 
 /// The stages of mappers whose outputs can be kept in part. A notary that seals or stores an output reads all of it.

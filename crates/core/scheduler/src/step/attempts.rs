@@ -14,6 +14,7 @@ use crate::{
     policy::{
         claims, estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
+        passes,
         placement::{self, Placement, Share},
         seals, shares, sources,
     },
@@ -133,7 +134,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
             .min()
             .unwrap_or(0),
         attachment_holders: sources::attachments(state, job, task, to),
-        plan: job.plan_id(),
+        plan: passes::mix_into(state, job, task, job.plan_id()),
     };
     let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
         || !assignment.attachment_holders.is_empty()

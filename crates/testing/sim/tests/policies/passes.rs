@@ -315,10 +315,24 @@ fn the_passes_of_successive_shuffles_do_not_multiply() {
     assert!(grid.is_right(job), "{:?}", grid.job(job).progress);
 }
 
-/// A known bug: see `journal/bugs/adopted-mapper-of-an-earlier-pass.md`.
 #[test]
-#[should_panic(expected = "its honest worker is on probation")]
-fn a_mapper_that_a_new_leader_adopts_from_an_earlier_pass_costs_seconds_and_no_probation() {
+fn a_new_leader_adopts_a_mapper_of_the_present_pass() {
+    let mut grid = fleet(50);
+    let job = grid.submit(model());
+    let last = |grid: &Sim| {
+        attempts(grid, job, 0, AttemptKind::Restore).into_iter().filter(|it| it.task.index == 79).count()
+    };
+    wait(&mut grid, |grid| last(grid) == 1);
+    let mapper =
+        attempts(&grid, job, 0, AttemptKind::Restore).into_iter().find(|it| it.task.index == 79).unwrap();
+    grid.suspend(mapper.who, MINUTE / 60);
+    grid.fail_over();
+    wait(&mut grid, |grid| grid.inventory(mapper.who).holding.iter().any(|it| it.task == mapper.task));
+    assert_eq!(last(&grid), 1);
+}
+
+#[test]
+fn a_mapper_of_an_earlier_pass_that_wakes_under_a_new_leader_costs_no_probation() {
     let mut grid = fleet(50);
     let job = grid.submit(model());
     let last =
@@ -335,10 +349,6 @@ fn a_mapper_that_a_new_leader_adopts_from_an_earlier_pass_costs_seconds_and_no_p
     grid.run_for(MINUTE / 200);
     assert!(is_running(&grid));
     grid.fail_over();
-    let holds_it = |grid: &Sim| {
-        grid.inventory(old.who).holding.iter().any(|it| (it.task, it.kept) == (old.task, its_pass))
-    };
-    assert!(grid.run_until(MINUTE, holds_it));
     let (began, mut blamed) = (grid.now(), 0);
     wait(&mut grid, |grid| {
         blamed = grid.activity().on_probation.max(blamed);
