@@ -51,7 +51,8 @@ impl Ledger {
         (term > self.cold_start_term()).then_some(Command::ColdStart { term })
     }
 
-    pub(crate) fn cold_start_term(&self) -> u64 {
+    /// The log's first term after the latest cold start that it has recorded, or 0.
+    pub fn cold_start_term(&self) -> u64 {
         match self.cold_starts.latest {
             Latest::None => 0,
             Latest::Unconfirmed { term, .. }

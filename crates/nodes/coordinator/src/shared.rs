@@ -14,7 +14,7 @@ use assay_dataflow::JobId;
 use assay_ledger::{Change, Command, Ledger, Outcome, Snapshot, UnixTime};
 use assay_program::Catalog;
 use assay_protocol::Build;
-use assay_raft::{Replica, StateMachine};
+use assay_raft::{Replica, StateMachine, recovery::epoch};
 use assay_scheduler::{JobActivity, Laps};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -125,7 +125,14 @@ impl StateMachine for Replicated {
     }
 
     fn preamble(&self, cold_start: u64) -> Vec<Command> {
-        self.0.overdue_migration().into_iter().chain(self.0.unrecorded_cold_start(cold_start)).collect()
+        // A restored ledger is from the middle of its own backup. Hosts that were restored from other files would go on with that.
+        let has_gone_back = epoch(cold_start) > epoch(self.0.cold_start_term());
+        let own_backup = self.0.backup().filter(|backup| has_gone_back && !backup.ledgers_due.is_empty());
+        let end = own_backup.map(|backup| Command::EndBackup(backup.id));
+        [self.0.overdue_migration(), self.0.unrecorded_cold_start(cold_start), end]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }
 
@@ -151,7 +158,34 @@ pub(crate) fn unix_time() -> UnixTime {
 
 #[cfg(test)]
 mod tests {
+    use assay_commitment::{Hash, SecretKey};
+    use assay_ledger::{Action, Backup, Order};
+
     use super::*;
+
+    #[test]
+    fn a_restored_ledgers_own_backup_ends_before_any_host_can_take_part_in_it() {
+        let mut ledger = Replicated(Ledger::default());
+        let due = [SecretKey::from_bytes([1; 32]).id()];
+        let backup = Backup {
+            id: 7,
+            revision: 0,
+            ledgers_copied: [].into(),
+            ledgers_due: due.into(),
+            stores_due: due.into(),
+        };
+        let (after_power_cut, after_restore) = (1 << 31, (1 << 48) + (1 << 31));
+        let mut stays_open = |cold_start| {
+            let (token, request) = (Hash::of(b"root"), Hash(rand::random()));
+            let (edits_seen, action) = (ledger.edit_mark(), Action::BeginBackup(backup.clone()));
+            let begin = Order { token, request, edits_seen, is_tagged: true, action };
+            assert_eq!(ledger.0.apply(Command::Order(begin.into()), &mut Vec::new()), Outcome::Done);
+            ledger.preamble(cold_start).into_iter().for_each(|it| _ = ledger.0.apply(it, &mut Vec::new()));
+            ledger.backup().is_some()
+        };
+        // The last is a backup of the restored grid.
+        assert_eq!([after_power_cut, after_restore, after_restore].map(&mut stays_open), [true, false, true]);
+    }
 
     #[test]
     fn the_ledger_keeps_its_released_format() {
