@@ -22,9 +22,11 @@ def main(path):
         text = file.read()
     if re.search(r"\r[ \t]*\S", text):
         sys.exit(f"{path} has a carriage return within a line")
+    if re.search("^\ufeff?[;#].*>", text, flags=re.MULTILINE):
+        sys.exit(f"{path} has a header within a comment; were files joined without a line end?")
     # Files that were joined may each have had a byte order mark.
     text = re.sub("^\ufeff?[;#].*", "", text, flags=re.MULTILINE)
-    before, *records = re.split("^\ufeff?>", text, flags=re.MULTILINE)
+    before, *records = re.split("^>", re.sub("^\ufeff", "", text, flags=re.MULTILINE), flags=re.MULTILINE)
     records = [record.partition("\n") for record in records]
     if before.strip() or not records:
         sys.exit(f"{path} is not FASTA")
@@ -34,6 +36,10 @@ def main(path):
             sys.exit(f"{path} has a sequence with no name")
         if ">" in lines:
             sys.exit(f"{path} has a header among the bases of {header.strip()}; were files joined without a line end?")
+        if "\0" in header:
+            sys.exit(f"{path} has zero bytes; is it unfinished?")
+        if junk := re.search(r"[@;#]|^\+|[^\t\r\n -~]", lines, flags=re.MULTILINE):
+            sys.exit(f"{path} has {junk[0]!r} among the bases of {header.strip()}; was it joined to FASTQ, or to something else?")
         entries.update((seed, number) for seed in seeds("".join(lines.split())))
     with open("reference.names", "w") as file:
         file.writelines(header.split()[0] + "\n" for header, _, _ in records)

@@ -59,4 +59,9 @@ fn the_examples_index_reads_a_reference_as_editors_save_it_or_refuses_it() {
         assert_eq!(index(&clean.replace('>', before_header)), index(&clean), "{before_header}");
     }
     assert_eq!(index(&clean.replace("\n>", ">")), None);
+    for joined in
+        ["@r\nACGT\n+\nIIII\n", "+\nIIII\n", "; the end>c\nACGT\n", "ACGT ; a tag\n", "\0\0", ">c\0\0"]
+    {
+        assert_eq!(index(&format!("{clean}{joined}")), None, "{joined}");
+    }
 }
