@@ -44,7 +44,7 @@ One file under two names is [refused](bugs/repeats-unseen-without-checksums.md).
 | Option | Why not |
 |---|---|
 | Refuse files with equal bytes. | A pipeline's samples, or the files of one result, may well be equal. They draw a warning. |
-| Compare the unpacked reads. | That finds a copy which was compressed anew, but not one that was sorted, trimmed or joined to another. |
+| Compare the unpacked reads. | Built [for local files that are packed in different ways](bugs/copy-hidden-by-its-name.md). It finds no copy that was sorted, trimmed or joined to another. |
 | Look for reads that two files share. | Amplicons and PCR duplicates are equal reads that must count. |
 
 A copy and a second run that gave the same reads are the same bytes, so no reader can be right about both. The job counts exactly the files on its receipt.

@@ -20,4 +20,4 @@ At first `--keep-input` passed if the dataset was there. But only an opening tha
 A sample's key is made from its sheet, so it had to lose the order and the folders itself. Our first thought was paths relative to the sheet, which would have lost the job when only the sheet moved.
 Bare names and sizes can be the same for other reads, which then get the key with whole paths.
 
-A key of 0.5.0 also finds a pipeline's job that [cut its dataset otherwise](bugs/dataset-and-files-other-root.md). The client warns of that. One that read its dataset out of order is refused, as other input.
+A job that an earlier release may have read is found [only by its parts](bugs/checksums-overrule-other-parts.md). So a pipeline of 0.5.0 that [cut its dataset otherwise](bugs/dataset-and-files-other-root.md) is refused.

@@ -10,7 +10,7 @@ use std::{
     io::{self, Cursor, Read, Seek, SeekFrom},
     ops::Range,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub use self::{
 use crate::{
     Sha256,
     text::{
-        BamQualities,
+        BamQualities, bgzip,
         decode::{Compression, MAGIC_BYTES_MAX},
     },
 };
@@ -49,8 +49,6 @@ pub struct InputFile {
     pub(crate) has_writer: bool,
     /// Whether it is the parts of a dataset end to end, whose records have been unpacked and checked already.
     pub is_cut: bool,
-    /// Clones share it.
-    pub(crate) comment_seen: Arc<OnceLock<()>>,
 }
 
 impl InputFile {
@@ -80,7 +78,6 @@ impl InputFile {
             bam_qualities: BamQualities::SAMTOOLS,
             has_writer: false,
             is_cut: false,
-            comment_seen: Arc::default(),
         }
     }
 
@@ -161,11 +158,6 @@ impl InputFile {
         Self { bam_qualities, ..self }
     }
 
-    /// Whether a reader of the file has skipped a comment line of FASTA.
-    pub fn has_shown_comments(&self) -> bool {
-        self.comment_seen.get().is_some()
-    }
-
     /// Its size, unless it is a pipe.
     pub fn bytes(&self) -> Option<u64> {
         self.bytes
@@ -183,13 +175,25 @@ impl InputFile {
 
     /// Whether this is a file of zstd or xz, whose decoder may take [`DECODER_BYTES_MAX`](crate::DECODER_BYTES_MAX).
     pub fn needs_large_decoder(&self) -> bool {
+        Compression::of(&self.head(MAGIC_BYTES_MAX)).is_some_and(Compression::has_large_window)
+    }
+
+    /// The name of the program whose format it has, if it is a compressed file.
+    pub fn compressor(&self) -> Option<&'static str> {
+        let head = self.head(MAGIC_BYTES_MAX.max(bgzip::BLOCK_HEADER_BYTES as u64));
+        if bgzip::is_block_header(&head) {
+            Some("bgzip")
+        } else {
+            Compression::of(&head).map(Compression::name)
+        }
+    }
+
+    /// Its first bytes, before decompression. A pipe gives none, and nor does a file that cannot be read.
+    pub fn head(&self, bytes: u64) -> Vec<u8> {
         let mut head = Vec::new();
-        self.bytes().is_some()
-            && self
-                .open_range(0..MAGIC_BYTES_MAX)
-                .and_then(|raw| raw.take(MAGIC_BYTES_MAX).read_to_end(&mut head))
-                .is_ok()
-            && Compression::of(&head).is_some_and(Compression::has_large_window)
+        let is_read = self.bytes().is_some()
+            && self.open_range(0..bytes).and_then(|raw| raw.take(bytes).read_to_end(&mut head)).is_ok();
+        if is_read { head } else { Vec::new() }
     }
 
     pub(crate) fn open_range(&self, range: Range<u64>) -> io::Result<Box<dyn Read + Send>> {

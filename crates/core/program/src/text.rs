@@ -7,7 +7,7 @@
 //! another format or filled with junk is refused here. `docs/input.md` lists the damage that nobody can see.
 
 mod bam;
-mod bgzip;
+pub(crate) mod bgzip;
 mod blanks;
 mod contents;
 pub(crate) mod decode;
@@ -271,7 +271,6 @@ impl<R: Records> Parser<'_, R> {
     /// A header within a comment is refused, since its sequence would run on from the one before.
     #[cold]
     fn skip_comment(&mut self) -> Result<u64, CutError> {
-        _ = self.contents.file.comment_seen.set(());
         self.take_line(Some(Line::Header), |_, _, text| match text.contains(&b'>') {
             true => Err(StopReading::Refused(junk::HEADER_IN_COMMENT.into())),
             false => Ok(()),

@@ -2,12 +2,12 @@
 //!
 //! The grid compares fingerprints, which also cover how a request was carried out: the order of files that are only counted, who
 //! fetched them, and how a release cut them. Where those differ, it is still the same request if it has the job's parameters, and
-//! each of its files is known to be one of the job's: by its checksum, by its server's version, or by the parts that it gives. What
-//! cannot be told is taken to differ.
+//! each of its files is known to be one of the job's: by its checksum, by its server's version, or by the parts that it gives. Only the
+//! parts count if an earlier release may have read the job's files. What cannot be told is taken to differ.
 
 pub(crate) mod older_reader;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail};
 use assay_api::{KeyUse, NewUpload, UploadRoom, signed_url::without_signature};
@@ -19,7 +19,8 @@ use indicatif::ProgressBar;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::{
-    Client, Error, InputSource, JobRequest, measured_input::MeasuredInput, plan::UNKNOWN_SIZE, upload::Cutter,
+    Client, Error, InputSource, JobRequest, LocalFile, ReadOptions, measured_input::MeasuredInput,
+    plan::UNKNOWN_SIZE, upload::Cutter,
 };
 
 /// Added to the refusal of a request to keep an input, if its key's job has the same parameters and files.
@@ -81,13 +82,18 @@ impl Client {
             return Ok(None);
         }
         let Some(mut theirs): Option<Vec<_>> = files.iter().map(ContentId::of).collect() else {
-            let parts = root_of_parts(request, &earlier.draft, catalog).await;
-            return Ok((parts.is_some() && parts == earlier.submitted_input).then_some(earlier.id));
+            let InputSource::Files(files) = &request.input else { return Ok(None) };
+            let is_same = gives_same_parts(request, files, &earlier, catalog).await.unwrap_or(false);
+            return Ok(is_same.then_some(earlier.id));
         };
         let input = request.input.clone();
         let uploaded = tokio::task::spawn_blocking(move || content_ids(&input)).await??;
         let kept = request.datasets.iter().flat_map(|it| &it.files).map(ContentId::of);
         let Some(mut ours): Option<Vec<_>> = kept.chain(uploaded).collect() else { return Ok(None) };
+        // Where each of the request's own files stands among the job's.
+        let places = BTreeMap::from_iter(theirs.iter().zip(0..));
+        let own = ours.iter().skip(request.datasets.iter().map(|it| it.files.len()).sum());
+        let places = Vec::from_iter(own.map(|id| places.get(id).copied().filter(|_| counts_kmers(&draft))));
         if counts_kmers(&draft) {
             ours.sort();
             theirs.sort();
@@ -96,7 +102,7 @@ impl Client {
             return Ok(None);
         }
         if !earlier.read_as_today {
-            self.check_every_release_reads_alike(request, &draft, catalog, earlier.id).await?;
+            self.check_cuts_alike(request, &places, &earlier, catalog).await?;
         }
         Ok(Some(earlier.id))
     }
@@ -156,13 +162,25 @@ pub(crate) fn input_version(request: &JobRequest, draft: &Pipeline, input: &Meas
     Some(Hash::of_value("assay input version", &(datasets, files)))
 }
 
-/// The root of the parts that the request's local files give under an earlier job's `draft`. `None` if they cannot be cut so.
-async fn root_of_parts(request: &JobRequest, draft: &Pipeline, catalog: &dyn Catalog) -> Option<Hash> {
-    let InputSource::Files(files) = &request.input else { return None };
-    let program = catalog.load(draft, request.plan.attachments()).ok()?;
-    let cutting = request.cutting(draft, &MeasuredInput::Files(files));
-    let cutter = Cutter::start(program, files, cutting, request.options, &ProgressBar::hidden());
-    request.root_of(cutter).await.ok()
+/// Whether the request's `files` give the parts of the `earlier` job, which either declared the request's size or none.
+async fn gives_same_parts(
+    request: &JobRequest,
+    files: &[LocalFile],
+    earlier: &KeyUse,
+    catalog: &dyn Catalog,
+) -> anyhow::Result<bool> {
+    let (draft, input) = (&earlier.draft, MeasuredInput::Files(files));
+    let program = catalog.load(draft, request.plan.attachments())?;
+    let mut cuttings = vec![request.cutting(draft, &input), request.undeclared_cutting(draft, &input)];
+    cuttings.dedup_by_key(|cutting| cutting.part_bytes);
+    let options = ReadOptions { checksums: false, ..request.options };
+    for cutting in cuttings {
+        let cutter = Cutter::start(program.clone(), files, cutting, options, &ProgressBar::hidden());
+        if Some(request.root_of(cutter).await?) == earlier.submitted_input {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.

@@ -36,6 +36,7 @@ mod selection;
 mod sources;
 mod staging;
 mod submit;
+mod unpacked_size;
 mod upload;
 mod verify;
 

@@ -220,9 +220,19 @@ pub(crate) fn check_size(
     bytes: u64,
     fleet: Fleet,
 ) -> anyhow::Result<()> {
+    check_parts(draft, cutting, (bytes / cutting.part_bytes as u64, bytes), fleet)
+}
+
+/// The same for an input that is known to make so many `parts`.
+pub(crate) fn check_parts(
+    draft: &Pipeline,
+    cutting: CutOptions,
+    (parts, bytes): (u64, u64),
+    fleet: Fleet,
+) -> anyhow::Result<()> {
     let is_built_in = draft.program.attachments.is_empty();
     let part_bytes = cutting.part_bytes as u64;
-    if bytes / part_bytes > PARTS_MAX.into() {
+    if parts > PARTS_MAX.into() {
         let part_bytes_max = if is_built_in { part_bytes } else { assay_sandbox::PART_BYTES_MAX };
         let advice = match bytes.div_ceil(u64::from(PARTS_MAX) / 32 * 31) {
             enough if enough <= part_bytes_max => {
@@ -235,7 +245,7 @@ pub(crate) fn check_size(
             DecimalBytes(part_bytes)
         );
     }
-    Pipeline { parts: (bytes / part_bytes) as u32, ..draft.clone() }.validate()?;
+    Pipeline { parts: parts as u32, ..draft.clone() }.validate()?;
     let first = draft.stage(draft.input_stage());
     let each = bytes / u64::from(first.tasks);
     // A grid without volunteers says nothing of those who will come.

@@ -16,7 +16,10 @@ use assay_program::{InputSummary, SeenFiles};
 use indicatif::ProgressBar;
 use percent_encoding::percent_decode_str;
 
-pub(crate) use self::{pipes::PipeWatch, spellings::check_spellings};
+pub(crate) use self::{
+    pipes::PipeWatch,
+    spellings::{check_objects, check_spellings},
+};
 use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
 const ADVICE: &str = "If it should count each time, give --allow-repeats";

@@ -28,7 +28,7 @@ use crate::{
     keys::{input_version, older_reader::warn_of_older_datasets},
     measured_input::MeasuredInput,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
-    repeats,
+    repeats, unpacked_size,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
 };
 
@@ -117,11 +117,15 @@ impl JobRequest {
     }
 
     pub(crate) fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
-        let samples = self.samples(uploaded);
         match self.room.declared_bytes {
-            Some(_) => self.plan.cutting_for_declared(draft, &samples, &uploaded.samples()),
-            None => self.plan.cutting(draft, &samples),
+            Some(_) => self.plan.cutting_for_declared(draft, &self.samples(uploaded), &uploaded.samples()),
+            None => self.undeclared_cutting(draft, uploaded),
         }
+    }
+
+    pub(crate) fn undeclared_cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
+        self.plan
+            .cutting(draft, &Vec::from_iter(self.datasets.iter().map(sample_of).chain(uploaded.samples())))
     }
 }
 
@@ -193,6 +197,7 @@ impl Client {
             let bytes = bytes.max(plan.bytes_despite_declaration(measured.text_bytes()));
             check_size(&draft, request.cutting(&draft, &measured), bytes, fleet)?;
         }
+        unpacked_size::check(request, (&draft, fleet), program.clone(), progress).await?;
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
@@ -297,6 +302,9 @@ impl Client {
         }
         if !options.allow_repeats {
             repeats::check_names(&measured)?;
+            if let (MeasuredInput::Urls(_, found), false) = (&measured, options.checksums) {
+                repeats::check_objects(&found.files)?;
+            }
         }
         set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
         Ok(measured)

@@ -124,6 +124,15 @@ impl Cutter {
         Ok(bytes)
     }
 
+    /// The number of parts and their size in all, with nothing uploaded. It stops once they are more than `parts_max`.
+    pub async fn count_up_to(mut self, parts_max: usize) -> anyhow::Result<(u64, u64)> {
+        let sizes: Vec<_> = self.parts().take(parts_max + 1).map(|part| part.name.bytes).collect().await;
+        if sizes.len() <= parts_max {
+            self.thread.await??;
+        }
+        Ok((sizes.len() as u64, sizes.iter().sum()))
+    }
+
     fn parts(&mut self) -> impl Stream<Item = CutPart> {
         stream::poll_fn(|context| self.parts.poll_recv(context))
     }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ffi::OsStr, path::Path};
 use super::InputSummary;
 use crate::Sha256;
 
-const COMPRESSED_ENDINGS: [&str; 5] = ["gz", "bgz", "zst", "xz", "bz2"];
+const COMPRESSED_ENDINGS: [&str; 11] =
+    ["gz", "gzip", "bgz", "bgzf", "bgzip", "zst", "zstd", "xz", "bz", "bz2", "bzip2"];
 
 /// The files of several groups, such as results, datasets or sources.
 ///
@@ -47,7 +48,10 @@ impl<'a> SeenFiles<'a> {
 /// A file's name without its folder and its compressor's ending, and that ending, if any. `run/a.fq.gz` gives `a.fq` and `gz`.
 pub fn stem_and_ending(name: &str) -> (&OsStr, &OsStr) {
     let path = Path::new(name);
-    match path.extension().filter(|ending| COMPRESSED_ENDINGS.iter().any(|it| ending == it)) {
+    match path
+        .extension()
+        .filter(|ending| COMPRESSED_ENDINGS.iter().any(|it| ending.eq_ignore_ascii_case(it)))
+    {
         Some(ending) => (path.file_stem().unwrap_or_default(), ending),
         None => (path.file_name().unwrap_or_default(), OsStr::new("")),
     }

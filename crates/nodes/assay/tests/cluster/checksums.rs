@@ -41,7 +41,7 @@ fn split_compressed_empty_piped_and_imported_files_have_the_checksums_of_sha256s
     let bucket = BucketServer::serve(dir.path()).unwrap();
     let cluster = cluster(&format!("--coordinators 1 --workers 2 --bucket {}", bucket.endpoint()));
 
-    let job = cluster.submit(&files).unwrap();
+    let job = cluster.submit(files.iter().chain([&"--allow-repeats".into()])).unwrap();
     assert_eq!(checksums(receipt(&cluster, job)), expected);
     let verified = assay().command(["result", "verify"]).arg(fetch(&cluster, job)).succeed().unwrap();
     assert!(verified.contains(&expected[0]), "{verified}");

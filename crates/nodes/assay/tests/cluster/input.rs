@@ -181,3 +181,37 @@ pub fn take_up_as_0_5_0(cluster: &Cluster, upload: impl std::fmt::Display) {
     let request = request.bearer_auth(&manifest.token).header("user-agent", "assay/0.5.0");
     assay_lab::waiting::block_on(async { request.send().await }).unwrap().error_for_status().unwrap();
 }
+
+/// A way to the coordinator on which our client calls itself `release`, and says `instead` where it means `text`, which is as long.
+pub fn api_as(cluster: &Cluster, release: &str, (text, instead): (&str, &str)) -> String {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let pass_on = |mut from: TcpStream, mut to: TcpStream, changes: Vec<(String, String)>| {
+        let mut buffer = [0; 1 << 16];
+        while let Ok(count @ 1..) = std::io::Read::read(&mut from, &mut buffer) {
+            let said = String::from_utf8_lossy(&buffer[..count]).into_owned();
+            let said = changes.iter().fold(said, |said, (text, instead)| said.replace(text, instead));
+            if std::io::Write::write_all(&mut to, said.as_bytes()).is_err() {
+                break;
+            }
+        }
+        _ = to.shutdown(Shutdown::Both);
+    };
+    let name = concat!("assay/", env!("CARGO_PKG_VERSION"));
+    let in_requests = vec![(name.into(), format!("assay/{release}")), (text.into(), instead.into())];
+    // The client must not learn of another way.
+    let in_replies = vec![(assay_api::COORDINATORS_HEADER.into(), "nothing".into())];
+    let address = cluster.manifest().api[0].trim_start_matches("http://").to_owned();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(&address).unwrap();
+            let up = (client.try_clone().unwrap(), server.try_clone().unwrap(), in_requests.clone());
+            for (from, to, changes) in [up, (server, client, in_replies.clone())] {
+                std::thread::spawn(move || pass_on(from, to, changes));
+            }
+        }
+    });
+    url
+}

@@ -1,25 +1,24 @@
 //! Repeating a job whose input an earlier release may have read.
 //!
-//! Equal files need not have given that job the records that they give today. Release 0.5.0 took comments for bases, and accepted
-//! files that are now refused, such as those whose qualities may be Phred+64. So the files are read again.
+//! Equal files need not have given that job the records that they give today. Release 0.5.0 took comments for bases, for one,
+//! and 0.4.0 lost k-mers at lines that end in blanks. So the files are read again, and only equal parts show that it is the same job.
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, NewUpload, Upload, UploadRoom};
+use assay_api::{Cause, KeyUse, NewUpload, Upload, UploadRoom};
 use assay_commitment::{Hash, PieceTable};
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::JobId;
 use assay_program::{Catalog, CutOptions, Program};
 use indicatif::ProgressBar;
 
-use super::counts_kmers;
+use super::{counts_kmers, gives_same_parts};
 use crate::{
     Client, Error, InputSource, JobRequest, LocalFile,
     door::when_admitted,
     input::{ReadOptions, earlier::Results, warn},
     measured_input::MeasuredInput,
-    plan::UNKNOWN_SIZE,
-    upload::{Cutter, Uploader},
+    upload::Uploader,
 };
 
 impl Client {
@@ -36,9 +35,7 @@ impl Client {
         if self.known_key_use(key).await?.is_some_and(|it| it.id == id && it.read_as_today) {
             return Ok(());
         }
-        let doubt = format!(
-            "the key \"{key}\" already made job {id}, whose files an earlier release may have misread"
-        );
+        let doubt = doubt(key, id);
         warn(progress, &format!("{doubt}. They are read again, to find out"));
         let fingerprint = Hash::of_value("assay second reading", &id);
         let input_bytes = plan.likely_stored_bytes(&request.sizes_of(input));
@@ -79,47 +76,35 @@ impl Client {
             format!("{doubt} (see `assay job status {id}`), and they cannot be read again")
         })?;
         let parts = PieceTable(request.arrange(acks.iter().map(|ack| ack.body.piece).collect()));
-        let advice = "they give other parts today. To run it again, choose another key, or delete that job";
-        ensure!(
-            Some(parts.root().0) == job.submitted_input,
-            Error::from(Cause::Conflict.because(format!("{doubt}: {advice}")))
-        );
+        ensure!(Some(parts.root().0) == job.submitted_input, other_parts(key, id));
         Ok(())
     }
 
-    /// For a request whose parts cannot be compared with those of `job`: fails if any release would read its files otherwise.
-    pub(super) async fn check_every_release_reads_alike(
+    /// Fails unless the request's files, which are those of the `earlier` job, also give its parts. They are read in the order of
+    /// their `places`.
+    pub(super) async fn check_cuts_alike(
         &self,
         request: &JobRequest,
-        draft: &Pipeline,
+        places: &[Option<usize>],
+        earlier: &KeyUse,
         catalog: &dyn Catalog,
-        job: JobId,
     ) -> anyhow::Result<()> {
-        let JobRequest { plan, key, input, .. } = request;
-        if input.datasets().next().is_some() {
-            eprintln!(
-                "warning: if release 0.5.0 made job {job}, it did not cut the dataset as it would its files. To run it again, use \
-                 another key."
-            );
+        let mut files = Vec::from_iter(self.as_local_files(&request.input).await?.into_iter().enumerate());
+        files.sort_by_key(|&(at, _)| places.get(at).copied().flatten());
+        let mut files = Vec::from_iter(files.into_iter().map(|(_, file)| file));
+        // The releases of this version sized a count's parts by the first byte of a result's file too.
+        if counts_kmers(&earlier.draft) && earlier.draft.program.version == assay_tidewater::ONE_K_VERSION {
+            let with_head = |mut file: LocalFile| {
+                file.head = file.input_file().head(1);
+                file
+            };
+            files = tokio::task::spawn_blocking(move || files.into_iter().map(with_head).collect()).await?;
         }
-        if !counts_kmers(draft) && input.local_files().iter().all(LocalFile::is_streamed) {
-            return Ok(());
-        }
-        let files = self.as_local_files(input).await?;
-        let (program, cutting) =
-            (catalog.load(draft, plan.attachments())?, plan.cutting(draft, UNKNOWN_SIZE));
-        let options = ReadOptions { checksums: false, ..request.options };
-        Cutter::start(program, &files, cutting, options, &ProgressBar::hidden()).names().await?;
-        let Some(file) = files.iter().map(LocalFile::input_file).find(|file| file.has_shown_comments())
-        else {
-            return Ok(());
-        };
-        let message = format!(
-            "the key \"{key}\" already made job {job}, which may have read the comment lines of {} as bases, as release 0.5.0 did; \
-             choose another key, or delete that job",
-            file.name
+        ensure!(
+            gives_same_parts(request, &files, earlier, catalog).await?,
+            other_parts(&request.key, earlier.id)
         );
-        Err(Error::from(Cause::Conflict.because(message)).into())
+        Ok(())
     }
 
     /// The files of an input that has no URLs but those of results.
@@ -132,6 +117,19 @@ impl Client {
         }
         Ok(files)
     }
+}
+
+fn doubt(key: &str, job: JobId) -> String {
+    format!("the key \"{key}\" already made job {job}, whose files an earlier release may have misread")
+}
+
+fn other_parts(key: &str, job: JobId) -> Error {
+    let message = format!(
+        "{}: they give other parts today, which sound files can do too. To run it again, choose another key. If you know its result \
+         to be right, use `assay job wait {job}`. If you know it to be wrong, deleting it frees the key",
+        doubt(key, job)
+    );
+    Cause::Conflict.because(message).into()
 }
 
 pub(crate) fn warn_of_older_datasets(request: &JobRequest, progress: &ProgressBar) {

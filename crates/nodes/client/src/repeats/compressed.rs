@@ -1,43 +1,46 @@
 //! Finding a file beside its compressed copy, as `gzip -k` leaves it, before either is uploaded.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io::Read,
-};
+use std::{collections::BTreeMap, ffi::OsStr, io::Read};
 
 use anyhow::bail;
 use assay_program::{InputFile, stem_and_ending, text::InputContents};
 
 use super::ADVICE;
 
-/// Files that differ at all nearly always do so within this much, so the rest is seldom read.
-const HEAD_BYTES: u64 = 64 << 10;
+/// How much of each file is compared, round by round. Files that differ at all nearly always do so early, or just after a header
+/// that they share, so the rest is seldom read.
+const COMPARED_BYTES: [u64; 3] = [64 << 10, 16 << 20, u64::MAX];
 
-/// Refuses two files of equal contents whose names differ only in their folders and their compressors' endings.
+struct Packed<'a> {
+    file: &'a InputFile,
+    /// Its compressor, by its contents and by its name.
+    packing: (Option<&'static str>, &'a OsStr),
+}
+
+/// Refuses two files that are packed in different ways and unpack to the same bytes, whatever they are called.
 pub(super) fn check_copies<'a>(files: impl Iterator<Item = &'a InputFile>) -> anyhow::Result<()> {
-    let namesakes = mixed_groups(files, |file| Some(stem_and_ending(&file.name).0));
-    let alike = namesakes.flat_map(|group| mixed_groups(group, |file| unpacked_hash(file, HEAD_BYTES)));
-    let Some(copies) =
-        alike.flat_map(|group| mixed_groups(group, |file| unpacked_hash(file, u64::MAX))).next()
-    else {
-        return Ok(());
-    };
-    let names = Vec::from_iter(copies.iter().map(|file| file.name.as_str())).join(" and ");
+    let packed =
+        files.map(|file| Packed { file, packing: (file.compressor(), stem_and_ending(&file.name).1) });
+    let mut alike = vec![packed.collect::<Vec<_>>()];
+    for bytes in COMPARED_BYTES {
+        let mixed = alike.into_iter().filter(|group| is_mixed(group));
+        alike = mixed.flat_map(|group| divide_by_contents(group, bytes)).collect();
+    }
+    let Some(copies) = alike.iter().find(|group| is_mixed(group)) else { return Ok(()) };
+    let names = Vec::from_iter(copies.iter().map(|it| it.file.name.as_str())).join(" and ");
     bail!("{names} have the same contents once unpacked, so one file is given more than once. {ADVICE}")
 }
 
-/// The groups of files that have one key, and more than one ending.
-fn mixed_groups<'a, K: Ord>(
-    files: impl IntoIterator<Item = &'a InputFile>,
-    key_of: impl Fn(&'a InputFile) -> Option<K>,
-) -> impl Iterator<Item = Vec<&'a InputFile>> {
-    let mut groups = BTreeMap::<K, Vec<_>>::new();
-    for (key, file) in files.into_iter().filter_map(|file| Some((key_of(file)?, file))) {
-        groups.entry(key).or_default().push(file);
+fn is_mixed(group: &[Packed]) -> bool {
+    group.windows(2).any(|pair| pair[0].packing != pair[1].packing)
+}
+
+fn divide_by_contents(files: Vec<Packed>, bytes_max: u64) -> impl Iterator<Item = Vec<Packed>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (hash, packed) in files.into_iter().filter_map(|it| Some((unpacked_hash(it.file, bytes_max)?, it))) {
+        groups.entry(hash).or_default().push(packed);
     }
-    groups
-        .into_values()
-        .filter(|group| BTreeSet::from_iter(group.iter().map(|file| stem_and_ending(&file.name).1)).len() > 1)
+    groups.into_values()
 }
 
 /// `None` for a file that is empty, or cannot be read. Whoever cuts it says why.

@@ -1,9 +1,9 @@
 //! Finding two URLs of one object before either is read. The samples of a sheet need that, since one's job is acknowledged before the
-//! next one's checksums are known.
+//! next one's checksums are known. So does a job without checksums.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::bail;
+use anyhow::anyhow;
 use assay_api::{notary::RemoteFile, signed_url::without_signature};
 use assay_program::{shown_name, stem_and_ending};
 use percent_encoding::percent_decode_str;
@@ -18,24 +18,39 @@ struct Spelling<'a> {
     parameters: BTreeSet<(String, String)>,
 }
 
-/// Refuses two files whose names differ only as those of one object do, unless their sizes or versions tell them apart. So it
-/// does two whose URLs differ only in a compressor's ending, since nothing shows that they are not a file and its copy.
-pub(crate) fn check_spellings(files: &[RemoteFile]) -> anyhow::Result<()> {
-    let spellings =
-        Vec::from_iter(files.iter().filter(|file| file.bytes != Some(0)).filter_map(Spelling::of));
-    let (mut seen, mut unpacked) = (BTreeMap::<_, Vec<&Spelling>>::new(), BTreeMap::new());
-    for new in &spellings {
-        let copy =
-            unpacked.insert((new.unpacked_place(), &new.parameters), new).filter(|it| it.place != new.place);
+/// Refuses two files whose names differ only as those of one object do, unless their sizes or versions tell them apart.
+pub(crate) fn check_objects(files: &[RemoteFile]) -> anyhow::Result<()> {
+    let mut seen = BTreeMap::<_, Vec<Spelling>>::new();
+    for new in spellings(files) {
         let last_name = Vec::from_iter(percent_decode_str(new.place.rsplit('/').next().unwrap_or_default()));
         let namesakes = seen.entry((new.file.bytes, last_name)).or_default();
-        if let Some(first) = namesakes.iter().copied().find(|first| first.may_be(new)).or(copy) {
-            let [name, other] = [first, new].map(|it| shown_name(&it.file.url));
-            bail!("{name} and {other} seem to be one file, which is given more than once. {ADVICE}");
+        if let Some(first) = namesakes.iter().find(|first| first.may_be(&new)) {
+            return Err(one_file(first, &new));
         }
         namesakes.push(new);
     }
     Ok(())
+}
+
+/// Also refuses two whose URLs differ only in a compressor's ending, since nothing shows that they are not a file and its copy.
+pub(crate) fn check_spellings(files: &[RemoteFile]) -> anyhow::Result<()> {
+    let (all, mut unpacked) = (Vec::from_iter(spellings(files)), BTreeMap::new());
+    for new in &all {
+        let copy = unpacked.insert((new.unpacked_place(), &new.parameters), new);
+        if let Some(first) = copy.filter(|it| it.place != new.place) {
+            return Err(one_file(first, new));
+        }
+    }
+    check_objects(files)
+}
+
+fn spellings(files: &[RemoteFile]) -> impl Iterator<Item = Spelling<'_>> {
+    files.iter().filter(|file| file.bytes != Some(0)).filter_map(Spelling::of)
+}
+
+fn one_file(one: &Spelling, other: &Spelling) -> anyhow::Error {
+    let [name, other] = [one, other].map(|it| shown_name(&it.file.url));
+    anyhow!("{name} and {other} seem to be one file, which is given more than once. {ADVICE}")
 }
 
 impl<'a> Spelling<'a> {

@@ -73,7 +73,8 @@ pub async fn open(
         expected_bytes,
         sources: vec![None; sources as usize],
     };
-    let keeps_input = terms.keeps_input;
+    let (keeps_input, kept_files) =
+        (terms.keeps_input, datasets::file_count(&submitter.ledger, &terms.datasets));
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
     let named = [&terms.datasets[..], &copied].concat();
     let begun = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await;
@@ -96,6 +97,9 @@ pub async fn open(
         let ledger = auth::read(&shared).await?;
         if let Some(job) = ledger.job(id).filter(|_| keeps_input) {
             datasets::check_is_still_kept(&shared, &ledger, job)?;
+        }
+        if let Some(job) = ledger.job(id) {
+            older_clients::check_repeat(&ledger, job, kept_files, &headers)?;
         }
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));

@@ -1,10 +1,10 @@
 //! Telling a submitter what an idempotency key has made, with nothing opened.
 
 use assay_api::KeyUse;
-use axum::{Json, extract::Query};
+use axum::{Json, extract::Query, http::HeaderMap};
 use serde::Deserialize;
 
-use super::auth::Submitter;
+use super::{auth::Submitter, older_clients};
 
 #[derive(Deserialize)]
 pub struct KeyQuery {
@@ -14,17 +14,24 @@ pub struct KeyQuery {
 /// Show the upload or job that a key of your own has made, or null if there is none.
 #[utoipa::path(get, path = "/v1/uploads", tag = "submitting", operation_id = "find_key",
     params(("key" = String, Query)), responses((status = OK, body = Option<KeyUse>)))]
-pub async fn find(submitter: Submitter, Query(query): Query<KeyQuery>) -> Json<Option<KeyUse>> {
-    Json(describe(&submitter, &query.key))
+pub async fn find(
+    submitter: Submitter,
+    headers: HeaderMap,
+    Query(query): Query<KeyQuery>,
+) -> Json<Option<KeyUse>> {
+    Json(describe(&submitter, &query.key, &headers))
 }
 
-fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<KeyUse> {
+fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str, headers: &HeaderMap) -> Option<KeyUse> {
     let id = ledger.id_of_key(name, key)?;
     let job = ledger.job(id);
+    let listed = job.filter(|job| {
+        job.inputs.len() as u64 == job.input_files && !older_clients::would_believe(ledger, id, headers)
+    });
     Some(KeyUse {
         id,
         draft: ledger.draft_of_key(name, key)?.clone(),
-        files: job.filter(|job| job.inputs.len() as u64 == job.input_files).map(|job| job.inputs.to_vec()),
+        files: listed.map(|job| job.inputs.to_vec()),
         read_as_today: !ledger.may_have_older_reader(id),
         input_version: ledger.input_version(id),
         submitted_input: job.map(|job| job.input.hash),

@@ -1,8 +1,8 @@
-//! Clients of release 0.5.0 and earlier, which read some files otherwise than later ones do.
+//! Clients of release 0.5.0 and earlier, which read some files otherwise than later ones do, and those of 0.6.0, which believe them.
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, Problem, notary::RESULT_SCHEME};
 use assay_dataflow::JobId;
-use assay_ledger::Action;
+use assay_ledger::{Action, Job, Ledger};
 use axum::http::{HeaderMap, header::USER_AGENT};
 
 use super::auth::Submitter;
@@ -14,7 +14,40 @@ fn is_older(headers: &HeaderMap) -> bool {
 }
 
 fn is_0_5(headers: &HeaderMap) -> bool {
-    headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(b"assay/0.5."))
+    is_called(headers, "assay/0.5.")
+}
+
+fn is_called(headers: &HeaderMap, prefix: &str) -> bool {
+    headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(prefix.as_bytes()))
+}
+
+/// Whether the client would take `job` for its own if it has the same files, though those may have been misread. Before format 6
+/// every job is doubted, even the one that this client has just made.
+pub(super) fn would_believe(ledger: &Ledger, job: JobId, headers: &HeaderMap) -> bool {
+    is_called(headers, "assay/0.6.") && ledger.format() >= 6 && ledger.may_have_older_reader(job)
+}
+
+/// Such a client compares the parts of local files with those of `job`, but not those of an import. The job's first `kept_files`
+/// are its datasets', which a new job would not read again either.
+pub(super) fn check_repeat(
+    ledger: &Ledger,
+    job: &Job,
+    kept_files: usize,
+    headers: &HeaderMap,
+) -> Result<(), Problem> {
+    let is_imported = |name: &str| name.contains("://") || name.starts_with(RESULT_SCHEME);
+    let own_files = job.inputs.get(kept_files..).unwrap_or_default();
+    if would_believe(ledger, job.id, headers)
+        && !own_files.is_empty()
+        && own_files.iter().all(|file| is_imported(&file.name))
+    {
+        return Err(Cause::Conflict.because(format!(
+            "this key already made job {}, whose files an earlier release may have misread. Upgrade assay, which then finds that \
+             out, or choose another key",
+            job.id
+        )));
+    }
+    Ok(())
 }
 
 /// Tells the ledger of such a client, before it is given a capability to add to `upload`.

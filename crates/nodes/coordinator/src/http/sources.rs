@@ -130,12 +130,14 @@ pub async fn finish(
     Ok(Json(()))
 }
 
-/// Neither names nor order count, and checksums only if every file has one.
-fn may_be_same_files(one: &[InputSummary], other: &[InputSummary]) -> bool {
+/// Neither folders nor order count. Files are known by their checksums if every one has one, and otherwise by their names.
+fn may_be_same_files<'a>(one: &'a [InputSummary], other: &'a [InputSummary]) -> bool {
     let has_checksums = one.iter().chain(other).all(|file| file.sha256.is_some());
     let [one, other] = [one, other].map(|files| {
-        let contents =
-            |file: &InputSummary| (file.bytes, file.records, file.sha256.filter(|_| has_checksums));
+        let contents = |file: &'a InputSummary| {
+            let name = file.name.rsplit(['/', '\\']).next().filter(|_| !has_checksums);
+            (file.bytes, file.records, file.sha256.filter(|_| has_checksums), name)
+        };
         let mut all = Vec::from_iter(files.iter().map(contents));
         all.sort();
         all

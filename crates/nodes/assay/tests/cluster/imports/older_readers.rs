@@ -38,6 +38,30 @@ fn a_key_that_an_older_client_has_used_finds_its_job_only_if_the_urls_give_the_s
 }
 
 #[test]
+fn a_client_that_would_not_read_the_urls_again_is_not_given_a_doubted_job() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    let [old, new] = ["old", "new"].map(|key| ["--key", key, "s3://lab/reads.fq"]);
+    begin_as_0_5_0(&site, &cluster, &old);
+    let (doubted, api) = (cluster.submit(&old).unwrap(), crate::input::api_as(&cluster, "0.6.0", ("", "")));
+    let submit = |request| cluster.command(["job", "submit"]).args(request).env("ASSAY_API", &api).succeed();
+    let said = submit(old).unwrap_err().to_string();
+    assert!(
+        said.contains(&format!("job {doubted}, whose files")) && said.contains("Upgrade assay"),
+        "{said}"
+    );
+    assert_eq!(submit(new).unwrap(), submit(new).unwrap());
+
+    // It would also take a job whose files have the checksums of its own.
+    for (key, has_files) in [("old", false), ("new", true)] {
+        let request =
+            reqwest::Client::new().get(format!("{}/v1/uploads?key={key}", cluster.manifest().api[0]));
+        let request = request.bearer_auth(&cluster.manifest().token).header("user-agent", "assay/0.6.0");
+        let found: assay_api::KeyUse = block_on(async { request.send().await?.json().await }).unwrap();
+        assert_eq!(found.files.is_some(), has_files, "{key}");
+    }
+}
+
+#[test]
 fn a_second_reading_outlasts_a_twin_that_gives_up_their_upload() {
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     let request = ["--key", "old", "s3://lab/reads.fq"];

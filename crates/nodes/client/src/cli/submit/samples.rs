@@ -4,6 +4,7 @@
 //! jobs that were made, and makes only the others. The key has neither the order of a sample's rows nor the folders of its files.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -187,10 +188,15 @@ impl Submit {
         };
         let mut rows = &expand_cells(sheet, cells)?[..];
         // Releases before 0.7.0 made the keys of a list's own name.
-        if rows != cells && choose_key(&client, &keys_of(cells).0).await?.1.is_some() {
-            rows = cells;
+        let mut list_keys = None;
+        if rows != cells {
+            let keys = keys_of(&Vec::from_iter(cells.iter().map(|cell| as_written(sheet, cell)))).0;
+            if choose_key(&client, &keys).await?.1.is_some_and(|earlier| may_have_read(&earlier, input)) {
+                (rows, list_keys) = (cells, Some(keys));
+            }
         }
         let (keys, sorted) = keys_of(rows);
+        let keys = list_keys.unwrap_or(keys);
         let (key, earlier) = choose_key(&client, &keys).await?;
         let as_before = match earlier.filter(|earlier| earlier.files.is_some()) {
             Some(job) => {
@@ -245,6 +251,20 @@ async fn choose_key<'a>(
     }
     let format = client.get::<ClusterStatus>("/v1/cluster").await?.format;
     Ok((if format < KEYS_SHOWN_SINCE_FORMAT { oldest } else { newest }, None))
+}
+
+/// A cell that names a list, without the sheet's folder. Any other is left as it is.
+fn as_written(sheet: &Path, cell: &Path) -> PathBuf {
+    let list = cell.to_str().and_then(|cell| cell.strip_prefix('@'));
+    let list = list.and_then(|list| Path::new(list).strip_prefix(sheet.parent()?).ok());
+    list.map_or(cell.into(), |list| format!("@{}", list.display()).into())
+}
+
+/// Two studies may call their samples and lists alike. Local files of other sizes show that the job is the other's.
+fn may_have_read(earlier: &KeyUse, input: &InputSource) -> bool {
+    let Some(files) = &earlier.files else { return true };
+    let sizes = BTreeSet::from_iter(files.iter().map(|file| file.bytes));
+    input.local_files().iter().all(|file| file.bytes.is_none_or(|bytes| sizes.contains(&bytes)))
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

@@ -160,15 +160,41 @@ fn equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise() {
     let old = scene.run("assay job open --key old --sources 1 --keep-input");
     take_up_as_0_5_0(&scene.cluster, &old);
     scene.run(&format!("assay job add {old} --source 0 noted.fa && assay job close {old}"));
-    scene.expect_refusal("--key old noted.fa", "the comment lines of noted.fa");
 
     let dataset = format!("dataset:{}", scene.cluster.wait(old.parse().unwrap()).unwrap().dataset.unwrap());
     let joined = scene.keep(&format!("--key joined {dataset} a.fq"));
-    scene.expect_refusal("--key joined noted.fa a.fq", "the comment lines of noted.fa");
+    scene.expect_refusal("--key joined noted.fa a.fq", "they give other parts today");
     for (dataset, is_doubted) in [(dataset, true), (joined, true), (scene.keep("noted.fa"), false)] {
         let said = scene.run(&format!("assay job submit {dataset} 2>&1"));
         assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{said}");
     }
+}
+
+/// The job's parts are of one file, and it names another. That is what a misreading of any kind leaves.
+#[test]
+fn a_doubted_job_is_found_only_by_files_that_give_its_parts() {
+    let scene = Scene::new(1);
+    let as_0_5_0 = |words: &str, read: &str, named: &str| {
+        let api = api_as(&scene.cluster, "0.5.0", (read, named));
+        scene.run(&format!("ASSAY_API={api} assay job submit {words}"))
+    };
+    let [a, b] = ["a.fq", "b.fq"].map(|name| scene.run(&format!("sha256sum < {name} | head -c 64")));
+    let sound = as_0_5_0("--key sound a.fq b.fq", &a, &a);
+    assert_eq!(scene.run("assay job submit --key sound --mappers 2 b.fq a.fq"), sound);
+    as_0_5_0("--key misread a.fq c.fq", &a, &b);
+    for same in ["b.fq c.fq", "--mappers 2 c.fq b.fq"] {
+        scene.expect_refusal(&format!("--key misread {same}"), "they give other parts today");
+    }
+
+    let [a, b] =
+        ["a.fq", "b.fq"].map(|name| format!("job:{}/", scene.job(&format!("--pipeline copy {name}")).id));
+    let sound = as_0_5_0(&format!("--key sound-step --pipeline show {a}out"), &a, &a);
+    assert_eq!(
+        scene.run(&format!("assay job submit --key sound-step --pipeline show --input-size 1kB {a}out")),
+        sound
+    );
+    as_0_5_0(&format!("--key step --pipeline show {a}out"), &a, &b);
+    scene.expect_refusal(&format!("--key step --pipeline show {b}out"), "they give other parts today");
 }
 
 #[test]
@@ -262,6 +288,8 @@ fn a_sample_with_a_list_has_one_job_of_the_files_beside_its_sheet() {
     let bo = scene.job(&format!("--key {} study/a.fq", Hash::of_value("assay sample", &of_0_5_0))).id;
     scene.write("study/s.csv", "sample,file\nbo,@lanes\n");
     assert_eq!(scene.run("cd study; assay job submit --samples s.csv"), format!("bo\t{bo}"));
+    assert_eq!(scene.run("assay job submit --samples study/s.csv"), format!("bo\t{bo}"));
+    assert_ne!(scene.run("cp study/{s.csv,lanes} .; assay job submit --samples s.csv"), format!("bo\t{bo}"));
 }
 
 #[test]
@@ -297,4 +325,35 @@ fn a_pipeline_is_warned_of_a_doubted_dataset_and_of_any_copy_of_it() {
         let said = scene.run(&format!("assay job submit --pipeline show {input} 2>&1"));
         assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{input}: {said}");
     }
+}
+
+/// Submits one file without checksums under one key, first with one set of flags and then with the other.
+fn repeat_without_checksums(flags: [&str; 2]) {
+    let (scene, reads) = (Scene::new(1), Reads::new("4M", 1));
+    let submit =
+        |flags| scene.run(&format!("assay job submit --key one --no-checksums {flags} {:?}", reads.file));
+    assert_eq!(submit(flags[0]), submit(flags[1]));
+}
+
+#[test]
+fn a_repeat_without_checksums_finds_its_job_though_it_declares_a_size() {
+    repeat_without_checksums(["", "--input-size 1GB"]);
+}
+
+/// Expected to fail: journal/bugs/declared-size-hides-job.md.
+#[test]
+#[should_panic(expected = "choose another key")]
+fn known_bug_a_repeat_without_checksums_finds_a_job_that_declared_another_size() {
+    repeat_without_checksums(["--input-size 1GB", "--input-size 1MB"]);
+}
+
+/// Expected to fail: journal/bugs/sound-old-job-refused.md.
+#[test]
+#[should_panic(expected = "they give other parts today")]
+fn known_bug_a_sound_job_is_found_though_an_earlier_release_cut_it_otherwise() {
+    let (scene, reads) = (Scene::new(1), Reads::new("4M", 1));
+    let submit = format!("assay job submit --key old {:?}", reads.file);
+    let first = scene
+        .run(&format!("ASSAY_API={} {submit} --input-size 1GB", api_as(&scene.cluster, "0.5.0", ("", ""))));
+    assert_eq!(scene.run(&submit), first);
 }

@@ -89,8 +89,10 @@ fn a_finished_source_with_no_kmer_takes_no_other_file() {
     scene.write("other.fa", ">a\nTTTT\n");
     let add = format!("assay job add {} --source 0", scene.run("assay job open --sources 1"));
     scene.run(&format!("{add} one.fa && {add} one.fa && {add} --no-checksums ./one.fa"));
-    let said = scene.bash(&format!("{add} other.fa")).succeed().unwrap_err().to_string();
-    assert!(said.contains("from other files"), "{said}");
+    for other in ["other.fa", "--no-checksums other.fa"] {
+        let said = scene.bash(&format!("{add} {other}")).succeed().expect_err(other).to_string();
+        assert!(said.contains("from other files"), "{said}");
+    }
 }
 
 #[test]
@@ -105,4 +107,13 @@ fn a_pipelines_input_of_too_many_parts_is_refused_unread_however_small_it_is_dec
             "parts that a job may have",
         );
     }
+}
+
+#[test]
+fn a_pipelines_input_that_has_too_many_parts_only_once_unpacked_is_refused_before_its_upload() {
+    let scene = Scene::new(1);
+    scene.pipeline("lines", "split = 'lines', part_bytes = 1", "copy", "2");
+    scene.run("yes | head -270000 | zstd > many.zst");
+    scene.expect_refusal("--pipeline lines many.zst", "parts that a job may have");
+    assert!(block_on(scene.cluster.client().quotas()).unwrap().iter().all(|it| it.uploads.is_empty()));
 }

@@ -21,10 +21,10 @@ fn a_file_that_two_samples_have_is_refused_wherever_it_lies() {
 #[test]
 fn one_object_by_its_key_and_by_its_url_is_refused() {
     let scene = Scene::new(1);
-    scene.expect_refusal(
-        &format!("s3://lab/a.fq {}/lab/a.fq", scene.bucket.endpoint()),
-        "is given more than once",
-    );
+    for flags in ["", "--no-checksums"] {
+        let twice = format!("{flags} s3://lab/a.fq {}/lab/a.fq", scene.bucket.endpoint());
+        scene.expect_refusal(&twice, "is given more than once");
+    }
 }
 
 #[test]
@@ -76,4 +76,37 @@ fn a_file_beside_its_compressed_copy_is_refused() {
         scene.run(&format!("assay {twice} --allow-repeats"));
     }
     assert_eq!(scene.job("b.fq b.fq.gz").root, scene.reference("b.fq c.fq"));
+}
+
+#[test]
+fn a_copy_that_is_packed_otherwise_is_refused_whatever_it_is_called() {
+    let scene = Scene::new(1);
+    scene.run(
+        "mkdir blocks; bgzip < a.fq > blocks/a.fq.gz; gzip -k a.fq; cp a.fq.gz a.fq.GZ; cp a.fq.gz other",
+    );
+    scene.run("zstd < a.fq > a.fq.zstd; gzip < b.fq > b.packed");
+    for twice in [
+        "a.fq a.fq.GZ",
+        "a.fq.gz a.fq.zstd",
+        "a.fq.gz blocks/a.fq.gz",
+        "a.fq b.packed other",
+        "s3://lab/a.fq s3://lab/a.fq.GZ",
+        "s3://lab/a.fq.gz s3://lab/a.fq.zstd",
+    ] {
+        scene.expect_refusal(twice, "is given more than once");
+    }
+    scene.run(
+        "for i in {1..100000}; do echo '>r'; done > long.fa; (cat long.fa; echo ACGT) | gzip > longer.fa.gz",
+    );
+    scene.reference("long.fa longer.fa.gz a.fq b.packed");
+}
+
+/// Expected to fail: journal/bugs/sheet-pipe-repeats-file.md.
+#[test]
+#[should_panic(expected = "both samples have jobs")]
+fn known_bug_a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
+    let scene = Scene::new(1);
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,/dev/stdin\n");
+    let submitted = scene.bash("cat a.fq | assay job submit --samples sheet.csv").succeed();
+    assert!(submitted.is_err() && scene.job_count() == 1, "both samples have jobs");
 }
