@@ -6,6 +6,7 @@
 
 mod budget;
 mod input_cache;
+mod leftovers;
 mod output;
 mod own_files;
 mod prefetched;
@@ -32,6 +33,7 @@ use assay_protocol::{Holding, PieceRange};
 pub(crate) use self::output::NotKept;
 use self::{
     budget::{Allocation, ByteBudget},
+    leftovers::Leftovers,
     prefetched::Prefetched,
     record::{RecordFile, RecordHeader},
     saved_inputs::InputIndex,
@@ -64,6 +66,7 @@ pub struct OutputStore {
     scratch: PathBuf,
     /// The number of the next file.
     files: AtomicU64,
+    leftovers: Leftovers,
     jobs: Mutex<HashMap<JobId, Arc<JobOutputs>>>,
     /// Oldest first.
     input_caches: Mutex<VecDeque<(ReadingTask, Arc<InputCache>)>>,
@@ -89,6 +92,7 @@ impl OutputStore {
             dir: dir.join("shelf"),
             scratch: dir.join("scratch"),
             files: AtomicU64::new(0),
+            leftovers: Leftovers::default(),
             jobs: Mutex::default(),
             input_caches: Mutex::default(),
             prefetched: Mutex::default(),
@@ -109,7 +113,10 @@ impl OutputStore {
         }
         for (number, path) in own_files::on_shelf(&output_store.dir)? {
             output_store.files.store(number.saturating_add(1), Relaxed);
-            output_store.adopt(path);
+            match record::may_be_ours(&path) {
+                Ok(true) => output_store.adopt(path),
+                _ => output_store.leftovers.add(path),
+            }
         }
         Ok(output_store)
     }
@@ -146,7 +153,7 @@ impl OutputStore {
     fn adopt(&self, path: PathBuf) {
         let records = record::scan(&path).into_iter().flatten();
         let bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
-        let file = RecordFile::new(path, self.disk.allocate_unchecked(bytes));
+        let file = RecordFile::new(path, self.disk.allocate_unchecked(bytes), self.leftovers.clone());
         for (header, offset) in records {
             self.job_outputs(header.job).insert(HeldOutput::new(
                 header,
@@ -189,7 +196,11 @@ impl OutputStore {
         *input_caches = rest;
         self.drop_prefetches(|prefetched| prefetched.job == job);
         // Deleting gigabytes takes longer than a heartbeat.
-        tokio::task::spawn_blocking(move || drop((job_outputs, over)));
+        let leftovers = self.leftovers.clone();
+        tokio::task::spawn_blocking(move || {
+            drop((job_outputs, over));
+            leftovers.sweep();
+        });
     }
 
     /// Lists the outputs, for an inventory. Jobs with none are dropped here: they are not in the inventory, so no
@@ -432,7 +443,7 @@ impl OutputStore {
         loop {
             let path = self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed)));
             if !path.exists() {
-                return RecordFile::new(path, allocation);
+                return RecordFile::new(path, allocation, self.leftovers.clone());
             }
         }
     }

@@ -20,12 +20,12 @@ pub fn in_scratch(scratch: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files(scratch)?.into_iter().filter(|(name, _)| is_ours(name)).map(|(_, path)| path).collect())
 }
 
-/// The files of outputs in `shelf`, with their numbers, in that order. The folder is made if there is none.
+/// The files of outputs in `shelf`, with their numbers, in that order, and those that cannot be read to tell. The folder is made if there is none.
 pub fn on_shelf(shelf: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let number = |name: &str| name.strip_suffix(".out").or(name.strip_suffix(".log"))?.parse().ok();
     let mut files: Vec<_> =
         files(shelf)?.into_iter().filter_map(|(name, path)| Some((number(&name)?, path))).collect();
-    files.retain(|(_, path)| record::may_be_ours(path).unwrap_or(false));
+    files.retain(|(_, path)| record::may_be_ours(path).unwrap_or(true));
     files.sort();
     Ok(files)
 }
@@ -39,7 +39,9 @@ pub fn delete_job_data(dir: &Path) -> io::Result<()> {
         let _has_other_files = fs::remove_dir(scratch);
     }
     if is_there(&shelf) {
-        on_shelf(&shelf)?.iter().try_for_each(|(_, path)| fs::remove_file(path))?;
+        let mut ours =
+            on_shelf(&shelf)?.into_iter().filter(|(_, path)| record::may_be_ours(path).is_ok_and(|is| is));
+        ours.try_for_each(|(_, path)| fs::remove_file(path))?;
         let _has_other_files = fs::remove_dir(shelf);
     }
     Ok(())

@@ -4,7 +4,7 @@
 //! Nothing is synced. A torn record is skipped at the next start, and damaged pieces fail when they are read.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, BufReader, Read, Seek, SeekFrom},
     ops::Range,
     path::{Path, PathBuf},
@@ -145,7 +145,10 @@ pub fn scan(path: &Path) -> io::Result<impl Iterator<Item = (RecordHeader, u64)>
 pub fn may_be_ours(path: &Path) -> io::Result<bool> {
     let (mut file, mut length) = (File::open(path)?, [0; size_of::<u32>()]);
     if file.metadata()?.len() > 0 {
-        file.read_exact(&mut length)?;
+        match file.read_exact(&mut length) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(false),
+            read => read?,
+        }
     }
     Ok(u32::from_le_bytes(length) as usize <= HEADER_BYTES_MAX)
 }
@@ -155,11 +158,12 @@ pub struct RecordFile {
     path: PathBuf,
     pub allocation: Mutex<Allocation>,
     outputs: AtomicUsize,
+    leftovers: super::Leftovers,
 }
 
 impl RecordFile {
-    pub fn new(path: PathBuf, allocation: Allocation) -> Arc<Self> {
-        Arc::new(Self { path, allocation: Mutex::new(allocation), outputs: AtomicUsize::new(0) })
+    pub fn new(path: PathBuf, allocation: Allocation, leftovers: super::Leftovers) -> Arc<Self> {
+        Arc::new(Self { path, allocation: Mutex::new(allocation), outputs: AtomicUsize::new(0), leftovers })
     }
 
     pub fn add_output(&self) {
@@ -180,13 +184,15 @@ impl AsRef<Path> for RecordFile {
 impl Drop for RecordFile {
     fn drop(&mut self) {
         if *self.outputs.get_mut() == 0 {
-            let _ = fs::remove_file(&self.path);
+            self.leftovers.delete(&self.path);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use proptest::prelude::*;
 
     use super::*;
