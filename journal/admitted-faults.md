@@ -2,7 +2,7 @@
 
 - **Problem.** An independent reading of 0.5.0 listed 64 faults that our documents admitted (K), 15 places where they contradicted each other or the project's aims (C), and 21 caveats that stood in for a fix (W). Admitting a fault does not mend it.
 - **Rule.** Each is **Fixed,** with its test; **No bug,** with the reason; **No fix,** where none is possible or an attempt failed; or **Open,** with a test that is expected to fail, unless its line says otherwise. A fault with several parts has a line for each.
-- **Result.** Of 142 lines, 56 are fixed, 34 no bug, 36 without a fix, and 16 open. The verdicts are model-labelled, and most of the second and third kinds come from reading. A test that a line does not name is in the entry that it links to.
+- **Result.** Of 144 lines, 59 are fixed, 34 no bug, 36 without a fix, and 15 open. The verdicts are model-labelled, and most of the second and third kinds come from reading. A test that a line does not name is in the entry that it links to.
 - **Status.** Current.
 
 | | Fault | Verdict | Why, or its test |
@@ -54,7 +54,7 @@
 | K33 | Any user can put a false page on a stopped worker's port. | No fix | A stopped program cannot hold a port. Each start has a new port and token. |
 | K34 | Seven tokens can keep restarting others' slow seals. | Open | [Why](bugs/slow-seals-restarted.md). Test: [`seven_submitters_cannot_keep_restarting_anothers_slow_seal`](../crates/nodes/runner/src/fair_cpu/queue.rs). |
 | K35 | Transfers that never end pin memory. | Fixed | [How](bugs/transfers-drip-for-ever.md). Test: [`a_request_may_come_over_a_slow_line_but_may_not_drip`](../crates/nodes/coordinator/src/http/bodies.rs). |
-| K35 | A submitter can claim more room than their quota. | Open | [Why](bugs/claims-escape-quota.md). Test: [`a_submitter_cannot_claim_more_room_than_their_quota`](../crates/nodes/assay/tests/cluster/revocation.rs). |
+| K35 | A submitter can claim more room than their quota. | Fixed | [How](bugs/claims-escape-quota.md). Test: [`a_submitter_cannot_claim_more_room_than_their_quota`](../crates/nodes/assay/tests/cluster/revocation.rs). |
 | K35 | A submitter with no quota can fill the store or their share of the ledger, or use notaries' cores for hours. | No bug | The operator's token grants that, and one real job needs most of a grid. Others are refused before any acknowledgement, [cores are shared by submitter](fair-cpu.md), and revoking ends it. |
 | K36 | Floods from many addresses keep others out. One can spend 4% of a volunteer's cap. | No fix | A server cannot tell many strangers from one with many addresses, and no program stops bytes that are sent to its line. Service returns when the flood ends. |
 | K37 | `/metrics` needs no token on its host. | Fixed | [How](bugs/proxy-opens-metrics.md). Test: [`a_proxy_that_adds_no_header_does_not_open_the_metrics_of_its_host`](../crates/infra/api/src/scrapers.rs). |
@@ -95,7 +95,8 @@
 | K60 | Notaries took each other for silent 16,000 times. | No bug | Each had one busy core, and suspicion loses nothing. |
 | K61 | Handshakes starved the coordinators, or took all of 128 files. | No bug | [The lab's doing](large-fleets.md#a-surge): 320 notaries on one machine, and a limit that no deployed coordinator has. |
 | K61 | A surge of newcomers slows a job. | Open | It has no test, since only a benchmark shows it. [Three mends](large-fleets.md#the-surge-again) took it from 2.5 times to 1.5. The rest is untraced, and costs only speed. |
-| K62 | Second rounds of tallies have no grant, and blocks over 4 KiB are not counted. | Open | [Why](bugs/claim-is-not-there.md). Tests: [`a_part_is_granted_room_for_both_rounds_of_its_tallies`, `a_claim_for_small_files_fits_a_disk_with_blocks_of_64_kib`](../crates/core/ledger/tests/storage/disks.rs). |
+| K62 | Second rounds of tallies have no grant. | Fixed | [How](bugs/claim-is-not-there.md). Test: [`a_part_is_granted_room_for_both_rounds_of_its_tallies`](../crates/core/ledger/tests/storage/disks.rs). |
+| K62 | Blocks over 4 KiB are not counted. | Open | [Why](bugs/claim-is-not-there.md). Test: [`a_claim_for_small_files_fits_a_disk_with_blocks_of_64_kib`](../crates/core/ledger/tests/storage/disks.rs). |
 | K63 | Two entries on imports still say "open". | Fixed | [Both](bugs/pairs-wait-for-own-connection.md) [bugs](bugs/slow-imports-keep-others-waiting.md) were mended, and their entries now say so. Tests: [`an_import_of_pairs_does_not_wait_for_its_own_connection`](../crates/nodes/assay/tests/known_bugs.rs), [`two_slow_imports_do_not_keep_a_third_waiting`](../crates/nodes/notary/src/http/import/lanes.rs). |
 | K64 | Real routers, other systems, real buckets and some sizes were never tried. | No bug | It is a gap in the evidence, and it stands. No fault is known, and none of them can be tried on one Linux machine. |
 | C1 | "No open bug loses data" stood beside limits that can. | Fixed | That sentence is gone, and [the README](../README.md#known-issues) lists both. It was a false statement, so it has no test. The limits themselves are K1 to K10. |
@@ -137,7 +138,8 @@
 | W13 | It forgets later jobs. | No fix | As K1. |
 | W13 | It revives deleted results. | No bug | Getting those back is what a restore is for. |
 | W14 | Stalls on full disks, and a stopped coordinator, are listed and not fixed. | Fixed | [Room](real-room.md), [compaction](bugs/failed-compaction-keeps-surplus.md), [the coordinator](bugs/ballast-let-go-too-late.md). Tests: [`stand-in-copies-deadlock-job`](../tests/known-bugs/stand-in-copies-deadlock-job), [`a_compaction_that_was_cut_short_is_finished_although_no_surplus_is_left`](../crates/infra/store/tests/disks/surplus.rs). |
-| W14 | A very large file, or a deletion just before a backup, makes a job wait within its claim. | Open | [Why](bugs/claim-is-not-there.md). Test: [`claim-is-not-there`](../tests/known-bugs/claim-is-not-there). |
+| W14 | A very large file, or a deletion just before a backup, makes a job wait within its claim. | Fixed | The first fails it, and the second keeps it at the door: [how](bugs/claim-is-not-there.md). Test: [`claim-is-not-there`](../tests/known-bugs/claim-is-not-there). |
+| W14 | So does a backup that begins just after the job got a deletion's room. | Open | [Why](bugs/claim-is-not-there.md). Test: [`room_that_was_just_freed_and_granted_again_is_there_during_a_backup`](../crates/core/ledger/tests/storage/room.rs). |
 | W15 | One damaged digit in `FORMAT` keeps a coordinator down. | Fixed | As K24. |
 | W16 | There is no quota by default. | No bug | Submitters hold the operator's tokens, and the first user's one job needs most of a grid, so no default fits. Others are refused before any acknowledgement, and `assay quota set` bounds each. |
 | W17 | There is no data cap by default. | No bug | Only the owner knows the plan. The page asks before anything runs. |

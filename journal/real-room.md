@@ -34,6 +34,6 @@ A save fails once fewer than a quorum of disks have room. So all but the last fe
 
 ## Limits
 
-- [Four cases are still open](bugs/claim-is-not-there.md).
+- Where files lie too unevenly all the same, [the job fails](crowding.md). [Two cases are still open](bugs/claim-is-not-there.md).
 - The margin is statistical. A submitter who searches for parts that hash alike can beat it, as they can fill the store.
 - A folder is compared with its job's whole grant, so in a large grid only a job with no grant at all stands out. A running job's is not compared, since its own extra tallies would look like an outage. Those come out of the scratch.

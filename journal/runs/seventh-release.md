@@ -59,8 +59,8 @@ The twin's first form never stalled, even on that commit. It took an input that 
 
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](sixth-release.md#leads) stand too.
 
-- **Room.** A reopened upload that is closed with other reads shares one grant between two results. Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open. An interrupted restore's draft that root owns takes room until it is deleted by hand.
-- **The store.** A notary does not start if a store in its `incoming` does not fit. A silent notary is taken not to share a folder, and two that share one count as two copies.
+- **Room.** A reopened upload that is closed with other reads [shares one grant between two results](../bugs/reopened-upload-shares-a-grant.md). Just after a restore, the free room was twice 12 to 15 MB too high. A reboot's surplus stays while a backup is open. An interrupted restore's draft that root owns takes room until it is deleted by hand.
+- **The store.** A notary does not start if a store in its `incoming` does not fit. A silent notary is taken not to share a folder, and two that share one count as two copies ([since mended](../bugs/shared-folder-counts-twice.md)).
 - **Stalls.** Passing through a notary [once stopped near 110 MB](../bugs/one-large-piece-stops-its-reader.md) for honest pieces of 120 to 200 MB. An attempt that a new leader [adopts from an earlier pass](../bugs/adopted-mapper-of-an-earlier-pass.md) may be believed to hold the present one's pieces. The workers' restarts at 20 TB are still unexplained: their hashers took only 15 MB.
 - **Restores.** A stale list of revocations may undo a pardon. A grid that last ran 0.5.0 has no such list. A replaced root token that had issued no other keeps its passes for 15 minutes.
 - **Input.** `a.fa` and `a.fa.gz` in one command are both counted. `job add` of another file to a finished source says "saved" if neither has a k-mer.

@@ -42,10 +42,10 @@ edit core/ledger/src/format.rs \
     's/7 => Some\(Self::V7\),/& 8 => Some(Self::V8),/' \
     's/Self::V7 => 7,/& Self::V8 => 8,/' \
     's/5 => self.migrate_to_5/8 => self.keys.migrate(), &/'
-add_variant core/ledger/src/format/snapshot.rs Versioned 'V8(Box<(Ledger, AddedIn6)>)'
+add_variant core/ledger/src/format/snapshot.rs Versioned 'V8(Box<(Ledger, AddedIn6, AddedIn7)>)'
 edit core/ledger/src/format/snapshot.rs \
-    's/"Versioned", 5,/"Versioned", if self.0.format() < 8 { 5 } else { 6 },/' \
-    's/Versioned::V4\(ledger\)/Versioned::V8(mut both) => { both.0.keys.is_hashed = true; Ledger { added: both.1, ..both.0 } } &/' \
+    '/7\.\. => to.serialize/,/"V7"/ s/ 5,/ if self.0.format() < 8 { 5 } else { 6 },/' \
+    's/Versioned::V4\(ledger\)/Versioned::V8(mut both) => { both.0.keys.is_hashed = true; Ledger { added: both.1, added_in_7: both.2, ..both.0 } } &/' \
     's/keys: self.keys/keys: super::Keys { jobs: self.keys, is_hashed: false }/'
 append core/ledger/src/format.rs <<'RUST'
 type Key = (String, String);

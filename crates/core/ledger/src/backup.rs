@@ -36,6 +36,7 @@ impl Ledger {
     pub(crate) fn begin_backup(&mut self, backup: Backup) -> Outcome {
         if self.backup().is_none_or(|open| open.id != backup.id) {
             self.backup = Some(backup);
+            self.hold_just_freed();
         }
         Outcome::Done
     }

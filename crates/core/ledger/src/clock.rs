@@ -58,7 +58,10 @@ impl Ledger {
         let shortest = clock.now.saturating_sub(clock.latest_start).min(retention);
         let has_ages = self.datasets.iter().any(|(_, dataset)| dataset.has_age());
         let for_ages = has_ages.then(|| (shortest / 10).clamp(TICK_PERIOD_MIN, TICK_PERIOD_MAX));
-        for_ages.into_iter().chain(self.added.queue.tick_period()).min()
+        [for_ages, self.added.queue.tick_period(), self.added_in_7.just_freed.tick_period()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// How much longer a job's result is kept, if there is a retention period and the result is not published.
@@ -80,6 +83,7 @@ impl Ledger {
         let now = from.saturating_add(elapsed);
         self.clock.now = now;
         self.added.queue.expire(from);
+        self.added_in_7.just_freed.tick(now);
         for id in self.datasets.fresh().clone() {
             self.datasets.update(id, |dataset| dataset.since = Some(now));
             self.clock.latest_start = now;

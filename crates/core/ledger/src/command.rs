@@ -219,6 +219,24 @@ pub enum Command {
     },
     /// Tells a ledger that has gone back what a coordinator has listed of an account or a result.
     Recall(crate::Barrable, crate::Standing),
+    /// From format 7: a notary's disk has refused a write, and is full of files that have grants.
+    Filled {
+        /// The notary.
+        notary: NodeId,
+        /// What it could still take.
+        left_bytes: u64,
+        /// The [digest](assay_protocol::Ask::digest_of_grants) of the grants that it went by.
+        grants: Hash,
+    },
+    /// From format 7: an object of a running job could not be saved, for want of room.
+    Unsaved {
+        /// The job.
+        job: JobId,
+        /// The object's size.
+        bytes: u64,
+        /// Recorded as the time of the job's failure, should it come to that.
+        at: UnixTime,
+    },
 }
 
 impl Command {
@@ -477,6 +495,22 @@ pub enum Refusal {
         ByteSize(crate::room::GRANT_BYTES_MAX)
     )]
     BeyondAnyStore,
+    /// The sizes that a submitter has given for their results would together pass their quota.
+    #[error(
+        "your quota is {}, you use {}, and your other jobs have claimed {} with --result-size. That leaves no room for {} more; \
+         submit it again once they have ended, or ask the grid's operator", ByteSize(*.limit).display().si(),
+        ByteSize(*.used).display().si(), ByteSize(*.claimed).display().si(), ByteSize(*.wanted).display().si()
+    )]
+    QuotaClaimed {
+        /// The bytes that count against the quota now.
+        used: u64,
+        /// What the other jobs have claimed besides.
+        claimed: u64,
+        /// The size that was given for this job's result.
+        wanted: u64,
+        /// The quota, in bytes.
+        limit: u64,
+    },
 }
 
 impl Refusal {

@@ -21,7 +21,7 @@ use crate::{
     copied_inputs::CopiedInputs,
     dataset::{Contents, Dataset, DatasetId},
     load::Load,
-    room::{Footprint, FoundOutputs, HeldForBackup, LargeOutputs, Placements, Queue},
+    room::{Crowding, Footprint, FoundOutputs, HeldForBackup, JustFreed, LargeOutputs, Placements, Queue},
 };
 
 /// Reads the kind of a logged answer. Formats 2 and 3 had one more, and it counts as the copy that it was.
@@ -88,6 +88,15 @@ pub(crate) struct AddedIn6 {
     /// See [`Ledger::input_version`].
     pub input_versions: OrdMap<JobId, Hash>,
     pub standings: crate::standing::Standings,
+}
+
+/// The tables that format 7 added, likewise.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AddedIn7 {
+    pub crowding: Crowding,
+    pub just_freed: JustFreed,
+    /// The size that was given for the result of each running job that has one.
+    pub given_sizes: OrdMap<JobId, u64>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

@@ -132,6 +132,7 @@ impl Ledger {
             && terms.result != open.terms.result
         {
             self.check_quota(&dataset.owner, bytes)?;
+            self.check_claim(&dataset.owner, id, terms.result)?;
         }
         let since = dataset.since.filter(|_| self.is_claim_ageing(id));
         let (dataset, mut open) = (dataset.clone(), OpenUpload { has_claim: true, ..open.clone() });
@@ -196,7 +197,11 @@ impl Ledger {
         let keeping = if self.format() >= 5 { Load::of_keeping(&input) } else { Load::default() };
         self.check_load(&dataset.owner, dataset.load, Load::of_job(&job).with(keeping, u64::saturating_add))?;
         let (keeps_input, demand) = (open.terms.keeps_input, self.final_demand(open, bytes, &job));
+        let result = open.terms.result;
         let grant = self.admit(&open.upload.clone(), demand)?;
+        if let (ResultSize::Given(bytes), 7..) = (result, self.format()) {
+            self.added_in_7.given_sizes.insert(id, bytes);
+        }
 
         job.dataset = self.same_as(&input);
         if job.dataset.is_none() && keeps_input {

@@ -134,9 +134,12 @@ pub struct Ledger {
     project: Arc<Project>,
     acme: Arc<Acme>,
 
-    /// A [`Snapshot`] has these after all else, and only in format 6.
+    /// A [`Snapshot`] has these after all else, from format 6 on.
     #[serde(skip)]
     added: format::AddedIn6,
+    /// And these after those, from format 7 on.
+    #[serde(skip)]
+    added_in_7: format::AddedIn7,
 }
 
 impl Ledger {
@@ -158,6 +161,8 @@ impl Ledger {
             Command::MeasuredAt(..) if self.format() < 6 => Outcome::Stale,
             Command::MeasuredAt(measure, facts) => self.record_measure(*measure, Some(facts)),
             Command::FoundOutputs { upload, notary, bytes } => self.note_found_outputs(upload, notary, bytes),
+            Command::Filled { notary, left_bytes, grants } => self.note_filled(notary, left_bytes, grants),
+            Command::Unsaved { job, bytes, at } => self.note_unsaved(job, bytes, at, changes),
             Command::Wait(waiter) => self.wait(*waiter),
             Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
             Command::Unrunnable(jobs) => {
@@ -345,6 +350,8 @@ impl Ledger {
         let add_points = if self.format() >= 6 { u64::saturating_add } else { u64::wrapping_add };
         let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it has just ended"));
         self.running.remove(&id);
+        self.added_in_7.given_sizes.remove(&id);
+        self.added_in_7.crowding.forget_job(id);
         let has_lacked_room = self.waiting_for_room.remove(&(job.number, id)).is_some();
         let fuel_reports = self.fuel_reports.remove(&id).unwrap_or_default();
         if job.phase == Phase::Finalized {

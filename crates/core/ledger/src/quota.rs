@@ -1,7 +1,7 @@
 //! Limits on what one submitter may have on the grid. A submitter is a token's name, so a token that replaces another
 //! inherits its quota along with its jobs.
 
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::{JobId, Pipeline, ResultSize};
 use assay_protocol::QuotaField;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +108,32 @@ impl Ledger {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the upload `id` may claim this size for its result, beside the sizes that its owner has given for other jobs.
+    /// Estimates err on the high side, so they refuse nothing.
+    pub(crate) fn check_claim(&self, owner: &str, id: JobId, result: ResultSize) -> Result<(), Refusal> {
+        let (ResultSize::Given(wanted), Some(limit), 7..) = (result, self.quota(owner).bytes, self.format())
+        else {
+            return Ok(());
+        };
+        let of_upload = |&other: &JobId| {
+            let (dataset, open) = self.open_upload(other).ok()?;
+            let ResultSize::Given(bytes) = open.terms.result else { return None };
+            (other != id && open.has_claim && dataset.owner == owner).then_some(bytes)
+        };
+        let of_job = |(&other, &bytes): (&JobId, &u64)| {
+            let job = self.running_job(other).filter(|job| job.owner == owner)?;
+            Some(bytes.saturating_sub(job.charged_output_bytes()))
+        };
+        let uploads = self.datasets.uploads().iter().filter_map(of_upload);
+        let claimed =
+            uploads.chain(self.added_in_7.given_sizes.iter().filter_map(of_job)).fold(0, u64::saturating_add);
+        let used = self.usage(owner).bytes;
+        if claimed > 0 && used.saturating_add(claimed).saturating_add(wanted) > limit {
+            return Err(Refusal::QuotaClaimed { used, claimed, wanted, limit });
+        }
+        Ok(())
     }
 
     /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven

@@ -5,15 +5,18 @@
 //!    Nobody delays the one that has waited longest (`queue`).
 //! 3. A job that outgrows its claim gets more if there is any. It waits only while another job that has all its room runs, and
 //!    nobody is admitted meanwhile. Otherwise the latest job that waits fails, and keeps its input (`claim`).
+//! 4. So does a job whose files lie too unevenly for the disks to take the rest (`crowding`).
 //!
-//! So a job that keeps within its claim never waits for room, unless one output is larger than a notary's scratch. While any job
+//! So a job that keeps within its claim waits for room only then, or if one output is larger than a notary's scratch. While any job
 //! waits, another is running or fails, and no new one comes, so the wait ends. The exception is an outage: stores that have shrunk
 //! since a job was acknowledged fail nobody.
 
 mod claim;
+mod crowding;
 mod door;
 mod found_outputs;
 mod held;
+mod just_freed;
 mod large_outputs;
 mod queue;
 mod stores;
@@ -26,8 +29,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     claim::Claim,
+    crowding::Crowding,
     found_outputs::FoundOutputs,
     held::HeldForBackup,
+    just_freed::JustFreed,
     large_outputs::LargeOutputs,
     queue::Queue,
     stores::{Placements, Stores},
@@ -168,15 +173,18 @@ fn outputs_in_whole_blocks(pipeline: &Pipeline, bytes: u64) -> u64 {
 
 /// What a job stores only while it runs, its piece tables and tallies, and what lists its files. `draft` is what its `parts` are
 /// tallied for. Until it has a `plan`, only they count.
-fn working_bytes(draft: &Pipeline, plan: Option<&Pipeline>, parts: u64) -> u64 {
+fn working_bytes(format: u32, draft: &Pipeline, plan: Option<&Pipeline>, parts: u64) -> u64 {
+    // A seal that breaks with nobody to blame has everything tallied again, beside the first round.
+    let more_rounds = u64::from(format >= 7);
     let tallied_width = draft.shuffled_to(0).map_or(1, |reducers| draft.stage(reducers).tasks);
-    let mut bytes = parts * (DISK_BLOCK_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
+    let tallies = u64::from(tallied_width) * ENTRY_BYTES;
+    let mut bytes = parts * (DISK_BLOCK_BYTES + tallies + more_rounds * (OBJECT_BYTES + tallies));
     let Some(pipeline) = plan else { return bytes };
     for (at, stage) in (0..).zip(&pipeline.stages) {
         let pieces = pipeline.pieces(TaskId::new(at, 0));
         let has_table = pieces > INLINE_PIECES_MAX;
         let has_tallies = matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal);
-        let lists = u64::from(has_table) + u64::from(has_tallies);
+        let lists = u64::from(has_table) + u64::from(has_tallies) * (1 + more_rounds);
         let each = lists * (OBJECT_BYTES + u64::from(pieces) * ENTRY_BYTES)
             + stage.extras.len() as u64 * OBJECT_BYTES;
         bytes += u64::from(stage.tasks) * each;

@@ -1,6 +1,6 @@
 //! Queries to a coordinator, and the signed statements that a client carries between coordinators and notaries.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
@@ -127,6 +127,27 @@ pub enum Ask {
         /// The [hash](barred_workers_hash) of the list that the notary has.
         known: Hash,
     },
+    /// Notaries only, from format 7: this one's disk has refused a write, and is full of files that have grants.
+    Filled {
+        /// What it could still take, were all gone that gives way.
+        left_bytes: u64,
+        /// The [digest](Self::digest_of_grants) of the grants that it went by.
+        grants: Hash,
+    },
+    /// Notaries only, from format 7: this one could not save an object, for want of room.
+    Unsaved {
+        /// Whose it is.
+        job: JobId,
+        /// Its size.
+        bytes: u64,
+    },
+}
+
+impl Ask {
+    /// Names an answer to [`Grants`](Self::Grants).
+    pub fn digest_of_grants(grants: &BTreeMap<JobId, u64>) -> Hash {
+        Hash::of_value("assay grants", grants)
+    }
 }
 
 /// Names a list of [`Reply::BarredWorkers`].

@@ -97,8 +97,8 @@ impl RoomWait {
     pub fn sentence(self) -> &'static str {
         match self {
             Self::OtherJobs => {
-                "The job's result is larger than the room that it claimed, so it waits for room in the store until other jobs have \
-                 ended. If there is none then, it fails, and its input is kept as a dataset."
+                "The job's result is larger than the room that it claimed, or its files fit too few disks, so it waits for room in \
+                 the store until other jobs have ended. If there is none then, it fails, and its input is kept as a dataset."
             }
             Self::Operator => {
                 "The job waits for room in the store, since a notary's disk was lost, is being drained or is full of other files, or an open \

@@ -29,6 +29,14 @@ impl Error {
         Self::Unavailable(format!("{name} was written, but cannot be read back"))
     }
 
+    /// This failure, if only one copy has been tried.
+    pub(crate) fn of_one_copy(self) -> Self {
+        match self {
+            Self::Missing(_) | Self::Corrupt(_) => Self::Unavailable(self.to_string()),
+            other => other,
+        }
+    }
+
     /// Of two notaries' failures, the one to report. `Missing` stands only if all say so.
     pub(crate) fn worse(self, other: Self) -> Self {
         let severity = |error: &Self| match error {

@@ -31,6 +31,7 @@ mod checklist;
 mod departures;
 mod error;
 mod excerpt;
+mod failed_reads;
 mod finalizations;
 mod folder_digest;
 mod folders;

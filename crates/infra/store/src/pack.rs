@@ -386,7 +386,8 @@ mod tests {
         };
         let (dir, key) = (TempDir::new().unwrap(), Kind::Result.key(JobId(1), Hash::of(b"shard")));
         add(&mut open(&dir), b"shard");
-        let packs = Packs::new(dir.path(), open_pack, Default::default(), Default::default());
+        let packs =
+            Packs::new(dir.path(), open_pack, Default::default(), Default::default(), Default::default());
         assert!(packs.get(key).await.unwrap().is_none());
         IS_FAILING.store(false, Relaxed);
         tokio::time::sleep(PACK_IDLE_TIMEOUT / 2).await;

@@ -23,6 +23,7 @@ use tokio::{
 use crate::{
     Error, Key, Kind,
     checklist::Checklist,
+    failed_reads::FailedReads,
     health::RepairTrigger,
     pack::Pack,
     params::{PACK_IDLE_TIMEOUT, PACK_RESCAN_REST_MIN},
@@ -55,6 +56,7 @@ pub(crate) struct Packs {
     skipped_bytes: Arc<Mutex<BTreeMap<(JobId, Kind), u64>>>,
     repair_trigger: Arc<RepairTrigger>,
     checklist: Checklist,
+    failed_reads: FailedReads,
 }
 
 /// A pack whose index is in memory, and the length at which we left its file.
@@ -71,6 +73,7 @@ impl Packs {
         open_pack: PackOpener,
         repair_trigger: Arc<RepairTrigger>,
         checklist: Checklist,
+        failed_reads: FailedReads,
     ) -> Self {
         Self {
             dir: dir.into(),
@@ -79,6 +82,7 @@ impl Packs {
             skipped_bytes: Arc::default(),
             repair_trigger,
             checklist,
+            failed_reads,
         }
     }
 
@@ -201,6 +205,9 @@ impl Packs {
     }
 
     fn report_damage(&self, job: JobId, kind: Kind, pack: &Pack) {
+        if pack.has_unread() {
+            self.failed_reads.note(job);
+        }
         let (bytes, mut reported) = (pack.skipped_bytes(), self.skipped_bytes.lock().unwrap());
         if bytes == 0 {
             // What was called lost may be back.

@@ -39,8 +39,8 @@ use crate::{
     presence::Presence,
     surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, RECEIVING, REVISION, SENDING,
-        WITNESS, WRITTEN_OFF, revision,
+        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, RECEIVING, REVISION,
+        SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -218,6 +218,12 @@ impl PeerStore {
         Ok(self
             .wait(self.client().call(&self.peer, WITNESS, &question, PONG_BYTES_MAX), &Notify::new())
             .await?)
+    }
+
+    /// Its counts of these jobs' [failed reads](crate::failed_reads).
+    pub async fn failed_reads(&self, jobs: &[JobId]) -> Result<Vec<Option<u64>>, Error> {
+        let bytes_max = (1 + jobs.len()) * size_of::<Option<u64>>();
+        Ok(self.wait(self.client().call(&self.peer, FAILED_READS, &jobs, bytes_max), &Notify::new()).await?)
     }
 
     /// Its [digest](crate::departures::Departures::digest) of these jobs' departures.

@@ -13,6 +13,7 @@
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/witness` | Like `HEAD`, but refused if this notary may be about to give that copy up. |
 //! | `POST /store/departures` | A number that changes whenever it gives up a copy of one of some jobs. |
+//! | `POST /store/failed-reads` | From format 7, how often its disk has [failed to read](crate::failed_reads) each of some jobs. |
 //! | `POST /store/ping` | A [`Pong`]. |
 //! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
 //! | `POST /store/reaches-bucket` | With a bucket, whether that [answers this notary promptly](crate::bucket_probe). |
@@ -43,8 +44,8 @@ use crate::{
     peer::PeerStore,
     surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind, Pong, RECEIVING,
-        REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
+        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind,
+        Pong, RECEIVING, REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -60,6 +61,7 @@ impl Store {
             .route(FINALIZED, post(finalized))
             .route(WITNESS, post(witness))
             .route(DEPARTURES, post(departures))
+            .route(FAILED_READS, post(failed_reads))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
             .with_state(self.clone());
@@ -184,6 +186,13 @@ async fn departures(
     Postcard(jobs): Postcard<Vec<JobId>>,
 ) -> Result<Postcard<Option<u64>>, Error> {
     store.own_departures(&jobs).map(Postcard)
+}
+
+async fn failed_reads(
+    State(store): State<Arc<Store>>,
+    Postcard(jobs): Postcard<Vec<JobId>>,
+) -> Result<Postcard<Vec<Option<u64>>>, Error> {
+    store.own_failed_reads(&jobs).await.map(Postcard)
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

@@ -20,10 +20,10 @@ use assay_limits::DiskReserve;
 use assay_limits::Link;
 use assay_protocol::{Peer, placement::spread_over_sites};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, Semaphore, broadcast, watch},
     time::timeout,
 };
 
@@ -40,6 +40,7 @@ use crate::{
     quorum::{Hedges, QuorumRequest},
     self_check::DiskProbe,
     sites::Crossings,
+    surplus::SHED_KINDS,
     trailing::TrailingCopies,
     volume::Volume,
 };
@@ -50,6 +51,7 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const LIKELY_HOLDERS: usize = 5;
 /// Each reads a whole object on a quorum of disks. More at once would only make each of them slow.
 const CONFIRMATIONS_AT_ONCE: usize = 4;
+const REFUSED_SAVES_KEPT: usize = 64;
 /// On a link that is limited to fewer bytes a second, a write is given more time in proportion before another notary is asked too.
 const FULL_SPEED_LINK: u64 = 16 << 20;
 
@@ -67,6 +69,9 @@ pub struct Store {
     pub(crate) takers: Takers,
     pub(crate) collection_wanted: Notify,
     pub(crate) room_wanted: Notify,
+    /// When the last round of shedding began that left only what no witness will ever vouch for.
+    pub(crate) last_full_shedding: Mutex<Option<std::time::Instant>>,
+    refused_saves: broadcast::Sender<(JobId, u64)>,
     /// How many rounds of garbage collection have begun.
     pub(crate) collections: AtomicUsize,
     pub(crate) repair_state: Mutex<RepairState>,
@@ -172,6 +177,8 @@ impl Store {
             takers: Takers::default(),
             collection_wanted: Notify::new(),
             room_wanted: Notify::new(),
+            last_full_shedding: Mutex::default(),
+            refused_saves: broadcast::Sender::new(REFUSED_SAVES_KEPT),
             collections: AtomicUsize::new(0),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
@@ -205,8 +212,13 @@ impl Store {
     }
 
     /// Hears of each write for which this notary's disk has no room: whose it is, and its size.
-    pub fn refused_writes(&self) -> tokio::sync::broadcast::Receiver<(JobId, u64)> {
+    pub fn refused_writes(&self) -> broadcast::Receiver<(JobId, u64)> {
         self.volume.refused_writes.subscribe()
+    }
+
+    /// Likewise, of each save of this notary's that has missed its quorum since a disk was full.
+    pub fn refused_saves(&self) -> broadcast::Receiver<(JobId, u64)> {
+        self.refused_saves.subscribe()
     }
 
     /// The reserve of the disk that holds this notary's share. `None` for a bucket.
@@ -238,7 +250,12 @@ impl Store {
     }
 
     async fn replicate(&self, key: Key, piece: &Piece) -> Result<(), Error> {
-        while !self.write_copies(key, piece).await? {}
+        let tell = |error: &Error| {
+            if *error == Error::Full {
+                self.refused_saves.send((key.job, piece.name().bytes)).ok();
+            }
+        };
+        while !self.write_copies(key, piece).await.inspect_err(tell)? {}
         Ok(())
     }
 
@@ -340,7 +357,8 @@ impl Store {
                     object.drain().await.map(|()| Object { bytes: found, chunks: stream::empty().boxed() })
                 }
                 ..=CHUNK_BYTES => object.gather().await.map(Object::from_chunk),
-                _ => Ok(object),
+                // One copy that fails on its way says nothing of the others.
+                _ => Ok(Object { bytes, chunks: object.chunks.map_err(Error::of_one_copy).boxed() }),
             }
         })
         .await
@@ -406,10 +424,17 @@ impl Store {
     ) -> Result<T, Error> {
         match self.offer_copies(key, excerpt, scope, &take).await {
             Err(Error::Missing(_) | Error::Corrupt(_))
-                if scope == ReadScope::Everywhere && self.can_move(key.kind) => {}
+                if scope == ReadScope::Everywhere
+                    && (self.can_move(key.kind) || SHED_KINDS.contains(&key.kind)) => {}
             outcome => return outcome,
         }
-        self.while_nothing_moves(&[key.job], Box::pin(self.offer_copies(key, excerpt, scope, &take))).await?
+        let (jobs, again) = ([key.job], Box::pin(self.offer_copies(key, excerpt, scope, &take)));
+        match Box::pin(self.with_unread_jobs(&jobs, self.while_nothing_moves(&jobs, again))).await? {
+            (Err(Error::Missing(_) | Error::Corrupt(_)), unread) if !unread.is_empty() => {
+                Err(Error::unread())
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     async fn offer_copies<T, F: Future<Output = Result<T, Error>>>(

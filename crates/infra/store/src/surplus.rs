@@ -28,6 +28,7 @@ use tokio::{
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
     checklist::{Chore, Size},
+    health::ShareState,
     holdings::{HoldingsQuery, ListScope},
     pack::PACKED_BYTES_MAX,
     params::{SHED_EVERY, SHED_REST_MAX, SHED_REST_MIN},
@@ -70,16 +71,32 @@ impl Store {
         self.room_wanted.notify_one();
     }
 
+    /// Whether a round that began after this time has given up all the surplus that it ever could.
+    pub fn has_shed_since(&self, time: std::time::Instant) -> bool {
+        self.last_full_shedding.lock().unwrap().is_some_and(|began| began > time)
+    }
+
+    /// Whether every other notary has all of its share that it has room for, so that no more witnesses are to come.
+    fn are_shares_settled(&self) -> bool {
+        let mut in_service = self.peers.iter().filter(|peer| !peer.presence.is_written_off());
+        in_service.all(|peer| !peer.is_silent() && peer.presence.share() != ShareState::Lacking)
+    }
+
     pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
         let mut pause = SHED_EVERY;
         loop {
             let is_wanted = timeout(pause, self.room_wanted.notified()).await.is_ok();
             // A full disk may get the rest of its share only by this.
             let (began, is_full) = (Instant::now(), self.repair_state.lock().unwrap().is_full);
-            if (is_wanted || is_full || self.health().is_complete())
-                && let Err(error) = self.shed(ledger).await
-            {
-                tracing::debug!(%error, "surplus copies are left for later");
+            if is_wanted || is_full || self.health().is_complete() {
+                let were_settled = self.are_shares_settled();
+                match self.shed(ledger).await {
+                    Ok(is_done) if is_done || were_settled && self.are_shares_settled() => {
+                        *self.last_full_shedding.lock().unwrap() = Some(began.into_std());
+                    }
+                    Ok(_) => {}
+                    Err(error) => tracing::debug!(%error, "surplus copies are left for later"),
+                }
             }
             pause = SHED_EVERY.max(began.elapsed() * SHEDDING_ONE_IN);
             // Stand-ins whose rounds kept in step would keep refusing to be each other's witnesses.

@@ -51,7 +51,7 @@ pub(crate) struct Survey {
     pub may_lack_for_backup: bool,
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
-    /// Why another notary could not list an ended job. The ledger names all that such a job needs, so nothing was overlooked.
+    /// Why another notary could not list an ended job, or that a file's only copies cannot be read. The ledger names all that such a job needs, so nothing was overlooked.
     pub unlisted: Option<Error>,
     /// The jobs that the ledger needs something for, if it answered.
     pub listed: Option<BTreeMap<JobId, Needed>>,
@@ -87,12 +87,17 @@ impl Store {
         while !jobs.is_empty() {
             let batch = self.next_batch(&mut jobs).await;
             let mut lost = self.survey_batch(&mut survey, batch, ledger).await;
-            if !lost.is_empty() && self.can_move(Kind::Result) {
+            if !lost.is_empty() {
                 let ids = Vec::from_iter(lost.iter().map(|&(job, ..)| job));
                 let doubted = lost.into_iter().map(|(job, needed, _)| (job, needed, None)).collect();
-                let again =
-                    self.while_nothing_moves(&ids, self.survey_batch(&mut survey, doubted, ledger)).await;
-                lost = survey.unless_failed(again).unwrap_or_default();
+                let again = self.while_nothing_moves(&ids, self.survey_batch(&mut survey, doubted, ledger));
+                let again = self.with_unread_jobs(&ids, again).await;
+                let unread;
+                (lost, unread) = survey.unless_failed(again).unwrap_or_default();
+                for (job, ..) in lost.extract_if(.., |(job, ..)| unread.contains(job)) {
+                    tracing::warn!(%job, "no copy of some of its files can be read: check the notaries' disks");
+                    survey.fail(Error::unread());
+                }
             }
             // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
             // become, which happens twice at most, since what a job needs only shrinks.
@@ -392,7 +397,8 @@ impl Store {
 
 impl Survey {
     fn fail(&mut self, error: Error) {
-        self.failure.get_or_insert(error);
+        // A sector that stays bad must not keep every notary from being ready.
+        if error == Error::unread() { &mut self.unlisted } else { &mut self.failure }.get_or_insert(error);
     }
 
     fn unless_failed<T>(&mut self, outcome: Result<T, Error>) -> Option<T> {

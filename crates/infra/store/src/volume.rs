@@ -27,6 +27,7 @@ use crate::{
     checklist::Checklist,
     departures::Departures,
     error::is_shortage,
+    failed_reads::FailedReads,
     folders::{LOCK_FILE, files_in, sync_folders},
     given_up::GivenUp,
     health::RepairTrigger,
@@ -66,6 +67,7 @@ pub(crate) struct Volume {
     corrupt: Mutex<BTreeSet<Key>>,
     /// Whether a read has failed, as opposed to giving wrong bytes. Such a fault may pass.
     pub has_failed_a_read: AtomicBool,
+    pub failed_reads: FailedReads,
     /// Copies that the last survey found [on their way](crate::arriving), and that have yet to arrive.
     pub awaited: Mutex<BTreeSet<Key>>,
     /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
@@ -108,7 +110,13 @@ impl Volume {
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
         let volume = Self::new(Arc::new(objects));
         Ok(Self {
-            packs: Some(Packs::new(&dir, open_pack, volume.repair_trigger.clone(), checklist.clone())),
+            packs: Some(Packs::new(
+                &dir,
+                open_pack,
+                volume.repair_trigger.clone(),
+                checklist.clone(),
+                volume.failed_reads.clone(),
+            )),
             checklist,
             reserve: DiskReserve::of(&dir),
             dir: Some(dir),
@@ -134,6 +142,7 @@ impl Volume {
             refused_writes: tokio::sync::broadcast::Sender::new(DISK_WRITES_AT_ONCE),
             corrupt,
             has_failed_a_read: AtomicBool::new(false),
+            failed_reads: FailedReads::default(),
             awaited: Mutex::default(),
             collected,
             collected_for: Mutex::default(),
@@ -308,7 +317,11 @@ impl Volume {
     /// descriptors, says nothing of the copy.
     fn failed_read(&self, key: Key, cause: impl std::error::Error + Into<Error> + 'static) -> Error {
         self.has_failed_a_read.store(true, Relaxed);
-        if self.is_on_disk() && !is_shortage(&cause) { self.bad_copy(key, &cause) } else { cause.into() }
+        if !self.is_on_disk() || is_shortage(&cause) {
+            return cause.into();
+        }
+        self.failed_reads.note(key.job);
+        self.bad_copy(key, &cause)
     }
 
     fn bad_copy(&self, key: Key, cause: &dyn std::error::Error) -> Error {
@@ -484,6 +497,7 @@ impl Volume {
     pub async fn erase(&self, job: JobId) -> Result<(), Error> {
         self.prune(job, |_| false).await?;
         self.forget_collection(job);
+        self.failed_reads.forget(job);
         self.delete_finalizations(job).await?;
         let Some(folder) = self.dir.as_ref().map(|dir| dir.join(job.to_string())) else { return Ok(()) };
         match tokio::task::spawn_blocking(|| fs::remove_dir_all(folder)).await.map_err(io::Error::other)? {

@@ -24,6 +24,8 @@ pub(crate) const WITNESS: &str = "/store/witness";
 
 pub(crate) const DEPARTURES: &str = "/store/departures";
 
+pub(crate) const FAILED_READS: &str = "/store/failed-reads";
+
 pub(crate) const PING: &str = "/store/ping";
 
 /// The header with the revision of its sender's settings.

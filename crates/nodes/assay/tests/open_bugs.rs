@@ -59,18 +59,8 @@ fn say(line: &str) {
 }
 
 #[test]
-fn a_large_file_takes_a_claims_room() {
-    expect_failure("claim-is-not-there --large-file", "a job within its claim");
-}
-
-#[test]
 fn upgraded_job_fails_for_filled_disk() {
     expect_failure_after("0.4.0", "upgraded-job-fails-for-filled-disk", "filled the disk");
-}
-
-#[test]
-fn a_backup_keeps_a_claims_room() {
-    expect_failure("claim-is-not-there --backup", "a job within its claim");
 }
 
 #[test]

@@ -164,6 +164,12 @@ async fn answer(
         (Requester::Notary(notary), Ask::FoundOutputs { upload, bytes }) => {
             room::grant(shared, Command::FoundOutputs { upload, notary, bytes }).await
         }
+        (Requester::Notary(notary), Ask::Filled { left_bytes, grants }) => {
+            room::record_crowding(shared, Command::Filled { notary, left_bytes, grants }).await
+        }
+        (Requester::Notary(_), Ask::Unsaved { job, bytes }) => {
+            room::record_crowding(shared, Command::Unsaved { job, bytes, at: unix_time() }).await
+        }
         (Requester::Notary(_), Ask::Grants) => {
             Reply::Grants(replica.read(|ledger| ledger.grants().into_iter().collect()).await?)
         }

@@ -257,6 +257,7 @@ fn refused(refusal: Refusal) -> Problem {
         | Published
         | OverJobQuota { .. }
         | OverByteQuota { .. }
+        | QuotaClaimed { .. }
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
         SubmitterFull { .. } | GridFull { .. } | ApplicantsAccount(_) => Cause::Conflict.because(refusal),

@@ -54,6 +54,16 @@ pub(crate) async fn record_measure(
         ledger
             .news_of(StoreMeasure { notary: left_behind.unwrap_or(notary), disk_bytes, copies, gone }, facts)
     });
+    log_news(shared, news).await
+}
+
+/// Logs what a notary says of full disks, if that is news.
+pub(crate) async fn record_crowding(shared: &Shared, command: Command) -> Reply {
+    log_news(shared, shared.replica.peek(|ledger| ledger.is_news_of_crowding(&command)).then_some(command))
+        .await
+}
+
+async fn log_news(shared: &Shared, news: Option<Command>) -> Reply {
     let Some(command) = news else { return Reply::Noted };
     let logged = shared.replica.propose(command).await;
     logged.map_or_else(|why| Reply::Unavailable(why.to_string()), |_| Reply::Noted)

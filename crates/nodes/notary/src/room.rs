@@ -1,5 +1,7 @@
 //! A notary's part in granting room: it says how large its disk is, and asks before it stores anything that has no grant yet.
 
+mod crowding;
+
 use std::{
     collections::BTreeMap,
     io::ErrorKind,
@@ -20,6 +22,7 @@ use tokio::{
 };
 use walkdir::{DirEntry, WalkDir};
 
+use self::crowding::Refusals;
 use crate::{
     error::Error,
     jobs::{CLIENT_WAIT_MAX, OpenUpload, coordinator_timeout, unexpected_reply},
@@ -65,16 +68,22 @@ impl Notary {
         let mut took_before = Duration::ZERO;
         // The round of garbage collection from which to try again, until every stored part has been charged.
         let (mut charge_from, mut format) = (Some(0), self.store.format());
+        let mut refusals = Refusals::of(&self.store);
         loop {
-            let began = Instant::now();
+            let (suspicion, began) = (refusals.take_ripe(&self.store), Instant::now());
             let (disk, folders) = (self.store.disk_reserve(), Mutex::default());
             if let Some(disk) = &disk {
                 disk_bytes = revised(disk_bytes, || self.measure(disk, &dir, &excesses, &folders)).await;
             }
             // One slow walk may be a stall of the machine, which says nothing of the store's size.
             let took = began.elapsed().min(std::mem::replace(&mut took_before, began.elapsed()));
+            let folders = folders.into_inner().unwrap();
             if (disk_bytes.is_some() || disk.is_none()) && self.report_measure(disk_bytes).await {
                 self.is_measured.store(true, Relaxed);
+                // In this order: if another program has filled the disk, the ledger knows that by now.
+                if let Some((suspicion, disk_bytes)) = suspicion.zip(disk_bytes) {
+                    self.report_if_filled(suspicion, disk_bytes, &folders).await;
+                }
             }
             if disk.is_some() && self.is_measured.load(Relaxed) {
                 let round = self.store.collections();
@@ -82,7 +91,8 @@ impl Notary {
                 if is_migrated || charge_from.is_some_and(|from| round >= from) {
                     charge_from = (!self.charge_stored_parts().await).then_some(round + 1);
                 }
-                self.find_excesses(&mut excesses, &folders.into_inner().unwrap()).await;
+                self.find_excesses(&mut excesses, &folders).await;
+                self.follow_refusals(&mut refusals).await;
             }
             let longest = took.saturating_sub(MEASURE_EVERY / 10) * MEASURING_ONE_IN;
             rest(longest, || disk.as_ref()?.room_bytes()).await;

@@ -12,7 +12,7 @@ use assay_protocol::Project;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::{ActiveFormat, AddedIn6, Format};
+use super::{ActiveFormat, AddedIn6, AddedIn7, Format};
 use crate::{
     AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending,
     Handover, Job, JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired,
@@ -40,7 +40,7 @@ enum Versioned {
     V4(Box<Ledger>),
     V5(Box<Ledger>),
     V6(Box<(Ledger, AddedIn6)>),
-    V7(Box<(Ledger, AddedIn6)>),
+    V7(Box<(Ledger, AddedIn6, AddedIn7)>),
 }
 
 impl Serialize for Snapshot {
@@ -49,7 +49,12 @@ impl Serialize for Snapshot {
             ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
             5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
             6 => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
-            7.. => to.serialize_newtype_variant("Versioned", 5, "V7", &(&self.0, &self.0.added)),
+            7.. => to.serialize_newtype_variant(
+                "Versioned",
+                5,
+                "V7",
+                &(&self.0, &self.0.added, &self.0.added_in_7),
+            ),
         }
     }
 }
@@ -60,7 +65,8 @@ impl From<Versioned> for Snapshot {
             Versioned::V2(ledger) => ledger.with(Tables::default(), 2),
             Versioned::V3(tables, ledger) => ledger.with(*tables, 3),
             Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
-            Versioned::V6(both) | Versioned::V7(both) => Ledger { added: both.1, ..both.0 },
+            Versioned::V6(both) => Ledger { added: both.1, ..both.0 },
+            Versioned::V7(all) => Ledger { added: all.1, added_in_7: all.2, ..all.0 },
         })
     }
 }

@@ -68,9 +68,14 @@ impl Job {
         self.claim.asked.get(&task).copied().unwrap_or(self.claim.share)
     }
 
-    /// Whether it has outgrown its claim, and there is no more room yet.
+    /// Whether it has outgrown its claim and there is no more room yet, or its files fit too few disks.
     pub fn waits_for_room(&self) -> bool {
         self.claim.wanted.is_some()
+    }
+
+    /// Whether the disks had been measured when it was acknowledged.
+    pub(super) fn was_promised_room(&self) -> bool {
+        self.claim.promised_on.is_some()
     }
 
     /// About how much it has stored besides its input. Shares that no task has used do not count.
@@ -116,8 +121,9 @@ impl Ledger {
     pub(crate) fn open_outputs(&mut self, job: &mut Job, grant: Footprint) {
         // Only a job from an earlier format has stored anything yet.
         let stored = job.over_stored_stages(|stage| job.counts(stage).held_bytes);
-        let taken = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64)
-            .saturating_add(stored);
+        let taken =
+            working_bytes(self.format(), &job.draft, Some(&job.pipeline), job.splits.parts().len() as u64)
+                .saturating_add(stored);
         let tasks = job.over_stored_stages(|stage| job.pipeline.stage(stage).tasks.into());
         let share = grant.other.saturating_sub(taken) / SHARED_ONE_IN / tasks.max(1);
         let used = taken.saturating_add(share * tasks);
@@ -133,6 +139,9 @@ impl Ledger {
     /// Why the job waits for room, if it does.
     pub fn room_wait(&self, job: &Job) -> Option<RoomWait> {
         let want = job.claim.wanted?;
+        if self.added_in_7.crowding.holds_up(job.id) {
+            return Some(RoomWait::OtherJobs);
+        }
         let fits = |capacity: Option<Capacity>, rest_bytes| {
             let taken = self.datasets.total().grant.with(Footprint::new(0, rest_bytes), u64::saturating_add);
             capacity.is_some_and(|capacity| self.spare_beside(taken, capacity, job, want) >= 0)
@@ -184,6 +193,20 @@ impl Ledger {
         if bytes <= job.granted_bytes(task) || !overflows && self.try_to_grant(id, want) {
             return Outcome::Done;
         }
+        self.begin_to_wait(id, want, changes);
+        if overflows {
+            self.fail_for_room(id, changes);
+            return Outcome::Refused(Refusal::BeyondAnyStore);
+        }
+        Outcome::Refused(self.room_taken(bytes))
+    }
+
+    /// Has a job wait whose object of this size fits too few disks. That object need not be any task's output.
+    pub(super) fn wait_for_disks(&mut self, id: JobId, bytes: u64, at: UnixTime, changes: &mut Vec<Change>) {
+        self.begin_to_wait(id, Want { task: TaskId::new(0, 0), bytes, at }, changes);
+    }
+
+    fn begin_to_wait(&mut self, id: JobId, want: Want, changes: &mut Vec<Change>) {
         let job = self.job_mut(id);
         if job.claim.wanted.is_none() {
             job.claim.wanted = Some(want);
@@ -191,11 +214,27 @@ impl Ledger {
             self.waiting_for_room.insert(place);
             changes.push(Change::Job(id));
         }
-        if overflows {
-            self.fail_for_room(id, changes);
-            return Outcome::Refused(Refusal::BeyondAnyStore);
+    }
+
+    /// Whether a job that waits may go on.
+    fn try_to_end_wait(&mut self, id: JobId) -> bool {
+        let crowding = &mut self.added_in_7.crowding;
+        if !crowding.holds_up(id) {
+            return self.try_to_grant(id, self.jobs[&id].claim.wanted.expect("it waits"));
         }
-        Outcome::Refused(self.room_taken(bytes))
+        if !crowding.lasts() {
+            crowding.forget_job(id);
+        }
+        !crowding.lasts()
+    }
+
+    /// Those that have outgrown their claims go first, from the latest on. Of the others, it is the one with the largest files.
+    fn first_to_fail(&self) -> Option<JobId> {
+        let rank = |&&(number, id): &&(u64, JobId)| match self.added_in_7.crowding.holds_up(id) {
+            true => (self.added.large_outputs.unevenness_of(id), number, id),
+            false => (u64::MAX, number, id),
+        };
+        self.waiting_for_room.iter().max_by_key(rank).map(|&(_, id)| id)
     }
 
     /// How much the job's grant must grow for `want`. An output lies in a notary's scratch while it is saved, so one that is larger
@@ -247,11 +286,11 @@ impl Ledger {
     }
 
     /// Gives the jobs that wait whatever room has come free. If all that is left of the jobs waits, or is among the `unrunnable`,
-    /// the latest that waits fails.
+    /// one that waits fails.
     pub(crate) fn settle_room(&mut self, unrunnable: &[JobId], changes: &mut Vec<Change>) {
         while !self.waiting_for_room.is_empty() {
             for (number, id) in self.waiting_for_room.clone() {
-                if self.try_to_grant(id, self.jobs[&id].claim.wanted.expect("it waits")) {
+                if self.try_to_end_wait(id) {
                     self.job_mut(id).claim.wanted = None;
                     self.waiting_for_room.remove(&(number, id));
                     changes.push(Change::Job(id));
@@ -262,10 +301,8 @@ impl Ledger {
                     && !unrunnable.contains(&job.id)
                     && self.room_wait(job) != Some(RoomWait::OtherJobs)
             };
-            match self.waiting_for_room.get_max() {
-                Some(&(_, latest)) if !self.running_jobs().any(will_end) => {
-                    self.fail_for_room(latest, changes)
-                }
+            match self.first_to_fail() {
+                Some(id) if !self.running_jobs().any(will_end) => self.fail_for_room(id, changes),
                 _ => return,
             }
         }
@@ -275,10 +312,15 @@ impl Ledger {
         let job = &self.jobs[&id];
         let want = job.claim.wanted.expect("it waits");
         let needed = job.claim.used.saturating_add(want.bytes).saturating_add(job.projected_bytes(want));
-        let mut reason = format!(
-            "the store has no room for its result, which needs about {}",
-            ByteSize(needed).display().si()
-        );
+        let size = |bytes| ByteSize(bytes).display().si();
+        let mut reason = if self.added_in_7.crowding.holds_up(id) {
+            format!(
+                "the store has no room for its result: large files have filled some disks, and too few others can take a file of {}",
+                size(want.bytes)
+            )
+        } else {
+            format!("the store has no room for its result, which needs about {}", size(needed))
+        };
         if let Some(input) = self.closed_input(id).filter(|_| !job.splits.parts().is_empty()) {
             let name = self.same_as(input).unwrap_or(input.name);
             reason += &format!(

@@ -18,6 +18,8 @@ pub(crate) struct Demand {
     least: Footprint,
     /// The rest of its estimated claim.
     more: u64,
+    /// What was said of its result's size.
+    result: ResultSize,
     /// Whether its job is acknowledged with this.
     is_final: bool,
 }
@@ -28,20 +30,21 @@ impl OpenUpload {
         Some(&*self.upload.draft).filter(|_| !self.upload.has_unknown_size())
     }
 
-    pub(super) fn working_bytes(&self) -> u64 {
-        working_bytes(&self.upload.draft, self.plan(), self.pieces.len() as u64)
+    pub(super) fn working_bytes(&self, format: u32) -> u64 {
+        working_bytes(format, &self.upload.draft, self.plan(), self.pieces.len() as u64)
     }
 }
 
 impl Ledger {
     /// The demand of an upload that has stored `bytes`.
     pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
-        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes())
+        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes(self.format()))
     }
 
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
-        let working = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
+        let working =
+            working_bytes(self.format(), &job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
         Demand { is_final: true, ..self.demand(open, Some(&job.pipeline), bytes, working) }
     }
 
@@ -56,20 +59,31 @@ impl Ledger {
             ResultSize::Estimated { .. } => wanted.min(input_bytes / INPUT_PER_CLAIMED_BYTE),
         };
         // A submitter's own code cannot store more than their quota.
-        let quota = self.quota(&open.upload.owner).bytes;
+        let quota = self
+            .quota(&open.upload.owner)
+            .bytes
+            .map(|bytes| bytes.saturating_sub(self.granted_beside(&open.upload)));
         let most = quota.filter(|_| !open.upload.draft.program.attachments.is_empty());
         let more = most.map_or(wanted, |most| wanted.min(claim::with_shares(most))).saturating_sub(least);
         Demand {
             least: Footprint::new(own_bytes, working.saturating_add(least).max(self.found_bytes(open))),
             more,
+            result: open.terms.result,
             is_final: false,
         }
+    }
+
+    /// What the owner's other results have, stored or claimed. Before format 7, each job could claim a whole quota.
+    fn granted_beside(&self, upload: &Upload) -> u64 {
+        let (all, own) =
+            (self.datasets.of_owner(&upload.owner).grant, self.grant_of(DatasetId::Input(upload.job)));
+        if self.format() >= 7 { all.other.saturating_sub(own.other) } else { 0 }
     }
 
     /// The grant for an upload, in place of any that it holds. An upload that has its claim keeps it, unless its input has outgrown
     /// what that was for. One that must wait gets a place in the queue.
     pub(crate) fn admit(&mut self, upload: &Upload, demand: Demand) -> Result<Footprint, Refusal> {
-        let Demand { mut least, more, is_final } = demand;
+        let Demand { mut least, more, result, is_final } = demand;
         if self.format() >= 6 && least.input.max(least.other) == GRANT_BYTES_MAX {
             return Err(Refusal::BeyondAnyStore);
         }
@@ -79,6 +93,9 @@ impl Ledger {
         let and =
             |more: u64| Footprint { other: least.other.saturating_add(more).min(GRANT_BYTES_MAX), ..least };
         let has_claim = self.datasets.get(id).is_some_and(|dataset| !dataset.is_lasting());
+        if !has_claim {
+            self.check_claim(&upload.owner, upload.job, result)?;
+        }
         let within_claim = (has_claim && held.covers(least)).then(|| and(more.min(held.other - least.other)));
         let Some(capacity) = self.stores.capacity() else { return Ok(within_claim.unwrap_or(and(more))) };
         let spare = |parts: &[Footprint]| {
@@ -160,7 +177,7 @@ impl Ledger {
         }
         let grant = Footprint::new(
             dataset.bytes,
-            open.working_bytes().min(dataset.grant.other).max(self.found_bytes(open)),
+            open.working_bytes(self.format()).min(dataset.grant.other).max(self.found_bytes(open)),
         );
         self.datasets.update(DatasetId::Input(id), |dataset| {
             dataset.grant = grant;

@@ -58,18 +58,27 @@ impl Ledger {
 
     /// Frees what a backup has kept, now that it has ended.
     pub(crate) fn release_held(&mut self) {
+        self.added_in_7.crowding.forget_disks();
         std::mem::take(&mut self.added.held)
             .bytes_by_job()
             .for_each(|(job, _)| self.forget_large_outputs(job));
     }
 
+    /// Takes back the room of files that a backup, which has just begun, may find on the disks.
+    pub(crate) fn hold_just_freed(&mut self) {
+        self.added_in_7.just_freed.take().for_each(|(job, room)| self.hold_for_backup(job, room));
+    }
+
     fn hold_for_backup(&mut self, job: JobId, released: Footprint) {
         self.forget_large_outputs(job);
+        self.added_in_7.crowding.forget_disks();
         if self.format() >= 6 && self.backup.is_some() {
             let held = &mut self.added.held;
             held.total = held.total.with(released, u64::saturating_add);
             let bytes = held.bytes_by_job.entry(job).or_default();
             *bytes = bytes.saturating_add(released.bytes());
+        } else if self.format() >= 7 && self.stores.capacity().is_some() && released.bytes() > 0 {
+            self.added_in_7.just_freed.add(job, released);
         }
     }
 }

@@ -24,6 +24,10 @@ impl LargeOutputs {
         self.total.0
     }
 
+    pub fn unevenness_of(&self, job: JobId) -> u64 {
+        self.by_job.get(&job).map_or(0, |sum| sum.0.unevenness)
+    }
+
     pub fn add(&mut self, job: JobId, bytes: u64) {
         let output = Footprint { unevenness: unevenness([bytes], 0), ..Footprint::new(0, bytes) };
         for Sum(sum) in [self.by_job.entry(job).or_default(), &mut self.total] {

@@ -157,6 +157,11 @@ impl Stores {
         self.capacity
     }
 
+    /// How many disks must take an object. It is 0 if there is no limit.
+    pub fn quorum(&self) -> usize {
+        self.capacity.map_or(0, |capacity| capacity.copies.quorum.into())
+    }
+
     pub fn copies_of_results(&self) -> u64 {
         self.capacity.map_or(1, |capacity| capacity.copies.other.into())
     }
@@ -218,6 +223,7 @@ impl Ledger {
     }
 
     pub(crate) fn record_measure(&mut self, measure: StoreMeasure, facts: Option<DiskFacts>) -> Outcome {
+        self.added_in_7.crowding.forget_disks();
         let stores = &mut self.stores;
         stores.disks.remove(&measure.notary);
         stores.disks.extend(measure.disk_bytes.map(|bytes| (measure.notary, bytes)));

@@ -4,6 +4,7 @@ mod ages;
 mod ancestry;
 mod authority;
 mod cold_starts;
+mod crowding;
 mod datasets;
 mod disks;
 mod loads;

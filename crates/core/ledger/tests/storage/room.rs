@@ -36,7 +36,7 @@ impl Grid {
         assert_eq!(self.submit(job, &[part]), Outcome::Done);
     }
 
-    fn grow(&mut self, job: u64, mb: u64) -> bool {
+    pub fn grow(&mut self, job: u64, mb: u64) -> bool {
         self.apply(Command::Grow { job: JobId(job), task: TASK, bytes: mb * MB, at: 0 }) == Outcome::Done
     }
 
@@ -47,7 +47,7 @@ impl Grid {
         );
     }
 
-    fn wait_of(&self, job: u64) -> Option<RoomWait> {
+    pub fn wait_of(&self, job: u64) -> Option<RoomWait> {
         self.ledger.room_wait(self.ledger.running_job(JobId(job)).expect("it runs"))
     }
 
@@ -442,4 +442,76 @@ fn the_result_of_a_reopened_upload_takes_room_from_others_and_not_from_that_uplo
     assert_eq!((grid.ledger.room().kept_bytes / MB, grid.free_mb()), (500, 200));
     grid.acknowledge(1, 100, 400);
     grid.reload();
+}
+
+#[test]
+fn a_backup_holds_the_room_of_what_was_given_up_just_before_it() {
+    let free_mb = |format, seconds_before| {
+        let mut grid = Grid::in_format(format);
+        grid.measure(DISK_BYTES);
+        grid.acknowledge(1, 200, 0);
+        grid.stop(1);
+        // The first tick may be for time that had passed before.
+        for elapsed in [600, seconds_before].map(std::time::Duration::from_secs) {
+            grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed });
+        }
+        grid.reload();
+        assert_eq!(grid.free_mb(), 700);
+        begin_backup(&mut grid, 7);
+        let during = grid.free_mb();
+        grid.apply(Command::EndBackup(7));
+        assert_eq!((grid.free_mb(), grid.ledger.tick_period()), (700, None));
+        during
+    };
+    assert_eq!([free_mb(6, 20), free_mb(7, 20), free_mb(7, 30)], [700, 500, 700]);
+}
+
+/// Expected to fail: see journal/bugs/claim-is-not-there.md.
+#[test]
+#[should_panic(expected = "the room is granted twice")]
+fn room_that_was_just_freed_and_granted_again_is_there_during_a_backup() {
+    let mut grid = Grid::with_store();
+    grid.acknowledge(1, 400, 0);
+    grid.stop(1);
+    grid.acknowledge(2, 1, 400);
+    begin_backup(&mut grid, 7);
+    assert!(grid.free_mb() >= 0, "the room is granted twice");
+}
+
+/// Expected to fail: see journal/bugs/estimate-fails-job-on-shrunken-disk.md.
+#[test]
+#[should_panic(expected = "it would have fitted")]
+fn a_job_whose_last_files_are_small_waits_for_a_disk_that_has_shrunk_a_little() {
+    // The first 19 take 380 MB of the 400 that there were, and the rest may be empty.
+    assert!(!fails_on_a_shrunken_disk(7, 40, &[20; 19]), "it would have fitted");
+}
+
+#[test]
+fn the_sizes_that_a_submitter_gives_together_stay_within_their_quota() {
+    let is_refused = |outcome| matches!(outcome, Outcome::Refused(Refusal::QuotaClaimed { .. }));
+    let mut grid = Grid::with_store();
+    grid.limit(Some(100 * MB), None);
+    grid.acknowledge(1, 1, 60);
+    grid.reload();
+    assert!(is_refused(grid.begin(2, given(1, 60))));
+    assert_eq!(grid.begin(2, given(1, 30)), Outcome::Opened(JobId(2)));
+    assert!(is_refused(grid.begin(2, given(1, 60))) && is_refused(grid.begin(3, given(1, 30))));
+    for _ in 0..2 {
+        grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed: std::time::Duration::from_secs(60) });
+    }
+    grid.acknowledge(3, 1, 30);
+    assert!(!grid.charge(2, piece(2, MB)), "it has lost its claim to the third");
+    grid.stop(1);
+    grid.acknowledge(2, 1, 60);
+}
+
+#[test]
+fn the_estimates_for_a_submitters_own_code_share_one_quota() {
+    let mut grid = Grid::with_store();
+    grid.limit(Some(70 * MB), None);
+    grid.pipeline.program.attachments = vec![piece(9, 1)];
+    let wild =
+        Terms { result: ResultSize::Estimated { bytes: u64::MAX, percent_of_input: 0 }, ..Terms::default() };
+    (1..=3).for_each(|job| assert_eq!(grid.begin(job, wild.clone()), Outcome::Opened(JobId(job))));
+    assert_eq!(grid.free_mb(), 620);
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, time::Duration};
 
 use assay_commitment::Piece;
 use assay_dataflow::{Listing, ResultFile};
-use assay_store::{Kind, Needed, Shortfall};
+use assay_store::{Error, Kind, Needed, Shortfall};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -270,4 +270,51 @@ async fn the_input_of_a_job_that_a_restore_has_taken_back_is_not_called_lost_bes
     *cluster.world.awaited_plan.lock().unwrap() = Some(listing.hash);
     cluster.node(0).repair(&*cluster.world).await.unwrap();
     assert_eq!(cluster.node(0).health().lost, [].into());
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn what_a_disk_cannot_read_for_a_time_is_not_called_lost() {
+    for notaries in [1, 3] {
+        let cluster = Cluster::of(notaries);
+        for at in 0..notaries.into() {
+            cluster.node(at).check_format().await.unwrap();
+            cluster.node(at).migrate(7).await.unwrap();
+        }
+        let (small, large) = (piece(1, 100), piece(2, 50_000));
+        let keys =
+            [cluster.save_fully(Kind::Input, &small).await, cluster.save_fully(Kind::Input, &large).await];
+        *cluster.world.input.lock().unwrap() = vec![small.name(), large.name()];
+        let last = usize::from(notaries) - 1;
+        // Only the last notary has copies, and a link to itself cannot be opened.
+        let (pack, file) = (cluster.path(last, keys[0]).with_file_name("pack"), cluster.path(last, keys[1]));
+        (0..=last).for_each(|at| _ = fs::remove_dir_all(cluster.dir(at).join(JOB.to_string())));
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        let read = cluster.node(0).load(keys[1]).await;
+        assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+
+        // A folder opens, and every read of it fails.
+        fs::remove_file(&file).and_then(|()| fs::create_dir_all(pack.join("anything"))).unwrap();
+        // The first round comes upon the damage, and so does not count as a check.
+        for _ in 0..2 {
+            cluster.node(0).repair(&*cluster.world).await.unwrap_err();
+        }
+        let health = cluster.node(0).health();
+        assert!(health.lost.is_empty() && health.is_caught_up() && !health.is_complete(), "{health:?}");
+
+        fs::remove_dir_all(pack).unwrap();
+        cluster.node(0).repair(&*cluster.world).await.unwrap();
+        assert_eq!(cluster.node(0).health().lost, [(JOB, 2)].into(), "every disk has now answered");
+    }
+}
+
+#[tokio::test]
+async fn one_copy_that_fails_on_its_way_is_no_loss() {
+    let (cluster, file) = (Cluster::of(3), piece(1, 3 << 20));
+    let key = cluster.save_fully(Kind::Result, &file).await;
+    cluster.corrupt(0, key);
+    let chunks = cluster.node(0).read(key, file.name().bytes).await.unwrap().chunks;
+    let read = futures::TryStreamExt::try_collect::<Vec<_>>(chunks).await.map(drop);
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }

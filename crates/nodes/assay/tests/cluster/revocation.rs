@@ -147,9 +147,7 @@ fn a_suspended_worker_can_fetch_no_more_from_other_workers() {
     assert!(served.is_err(), "its capability still opens another worker");
 }
 
-/// Expected to fail: a quota counts what is stored, and not the room that jobs claim for their results.
 #[test]
-#[should_panic(expected = "the claims together are over the quota")]
 fn a_submitter_cannot_claim_more_room_than_their_quota() {
     let (cluster, reads) = (cluster("--workers 0 --coordinators 1 --notaries 1"), Reads::new("20K", 1));
     let token = block_on(cluster.client().create_token("ada", Scope::Submit)).unwrap().token;
