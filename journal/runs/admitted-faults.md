@@ -46,7 +46,7 @@ An eighth check read every change to a test up to c014cdc1, and found none weake
 
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](seventh-release.md#leads) stand too.
 
-- **Disks.** Neither a restore nor a move to a bucket takes the store's lock. A few guards of `restore` and `install.sh` still take a failed look for a missing file.
-- **Restores.** A revoked operator's token may be able to make a new one, in [the moment when it is accepted](../bugs/new-disk-serves-before-recall.md). A fresh machine takes a live host's folder. A lone coordinator with an emptied `INCARNATION` does not use its spare. A notary was still measuring its disk 120 s after a restore, under a very high load.
+- **Disks.**
+- **Restores.** If the backup is of format 6 or earlier, a revoked operator's token may be able to make a new one, in [the moment when it is accepted](../bugs/new-disk-serves-before-recall.md). A fresh machine takes a live host's folder. A notary was still measuring its disk 120 s after a restore, under a very high load.
 - **Nodes.** A notary [ended with no line in its log](../bugs/node-ends-in-silence.md) as it was paused, once in about 540 faults, probably by a signal. With one notary, `job explain` can speak of another.
 - **Input.** A pipeline's gzip input that is too large only once unpacked is refused late. Without checksums, another `--input-size` may count as other files. A copy is counted twice if it ends in `.GZ` or `.zstd`, or is gzip beside bgzip. A client of 0.6.0 still finds 0.5.0's miscounted import. The screening example's `index.py` takes appended FASTQ, and a header that is joined to a comment.
