@@ -11,7 +11,8 @@
 | Tallies | By arithmetic only. | One round was granted. | Both are. The piece tables of lies still come out of the scratch. | While a job runs, it has 40 bytes more for each reducer and each part or mapper. |
 
 The 30 s are a bound on a notary's delay, and no proof. We weighed having every notary confirm each deletion, which is an entry in the log for each notary and round, and does not end while one is down.
-What a slower notary spares, it still leaves out of its measure.
+What a slower notary spares, it still leaves out of its measure. Only that covers a backup that begins within seconds of another's end.
+`room-follows-the-disks --spared` tests the measure, and now begins its backup twice, since the ledger holds the room for the first.
 
 - **Test:** [`claim-is-not-there`](../../tests/known-bugs/claim-is-not-there), with `--large-file` and `--backup`; [the ledger's rule](../../crates/core/ledger/tests/storage/crowding.rs); `a_backup_holds_the_room_of_what_was_given_up_just_before_it`; `a_part_is_granted_room_for_both_rounds_of_its_tallies`.
 
