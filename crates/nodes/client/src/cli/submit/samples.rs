@@ -190,9 +190,13 @@ impl Submit {
         // Releases before 0.7.0 made the keys of a list's own name.
         let mut list_keys = None;
         if rows != cells {
-            let keys = keys_of(&Vec::from_iter(cells.iter().map(|cell| as_written(sheet, cell)))).0;
-            if choose_key(&client, &keys).await?.1.is_some_and(|earlier| may_have_read(&earlier, input)) {
-                (rows, list_keys) = (cells, Some(keys));
+            // A cell may have had the sheet's whole folder in it.
+            for written in [cells.iter().map(|cell| as_written(sheet, cell)).collect(), cells.to_vec()] {
+                let keys = keys_of(&written).0;
+                if choose_key(&client, &keys).await?.1.is_some_and(|earlier| may_have_read(&earlier, input)) {
+                    (rows, list_keys) = (cells, Some(keys));
+                    break;
+                }
             }
         }
         let (keys, sorted) = keys_of(rows);

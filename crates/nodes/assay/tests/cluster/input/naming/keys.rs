@@ -290,6 +290,13 @@ fn a_sample_with_a_list_has_one_job_of_the_files_beside_its_sheet() {
     assert_eq!(scene.run("cd study; assay job submit --samples s.csv"), format!("bo\t{bo}"));
     assert_eq!(scene.run("assay job submit --samples study/s.csv"), format!("bo\t{bo}"));
     assert_ne!(scene.run("cp study/{s.csv,lanes} .; assay job submit --samples s.csv"), format!("bo\t{bo}"));
+
+    let list = format!("@{}", scene.path("study/lanes").display());
+    let of_0_5_0 = (None::<String>, "cy", vec![(&list, None::<u64>)], (31u32, 2u64), "[None, None, None]");
+    let cy = scene.job(&format!("--key {} study/a.fq", Hash::of_value("assay sample", &of_0_5_0))).id;
+    scene.write("study/s.csv", &format!("sample,file\ncy,{list}\n"));
+    let submit = format!("assay job submit --samples {:?}", scene.path("study/s.csv"));
+    assert_eq!(scene.run(&submit), format!("cy\t{cy}"));
 }
 
 #[test]
