@@ -294,7 +294,14 @@ impl Volume {
         };
         let (whole_bytes, object) = match packed {
             Ok(Some(read)) => {
-                let whole = read.map_err(|error| self.failed_read(key, error))?;
+                let whole = read.map_err(|error| match error.kind() {
+                    // The pack has gone, or been cut short, since it was indexed. That is an answer, and no fault of the disk.
+                    io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+                        self.has_failed_a_read.store(true, Relaxed);
+                        self.bad_copy(key, &error)
+                    }
+                    _ => self.failed_read(key, error),
+                })?;
                 (whole.len() as u64, Object::from_chunk(whole))
             }
             Ok(None) => self.open_alone(key, excerpt).await?,
