@@ -123,14 +123,15 @@ impl Network {
             dropping.extend(rule.dropping());
             witnessing.extend(rule.witnessing(&sockets));
         }
-        // On the way in, because a drop on the way out would tell the sender.
+        // On the way in, because a drop on the way out would tell the sender. In one hook, because a packet that is between two as
+        // the rules come into force would meet the witness alone.
         let (dropping, witnessing) = (dropping.join("\n"), witnessing.join("\n"));
         nft(&format!(
             "table {table} {{
                 counter dropped {{}}
                 counter passed {{}}
-                chain dropping {{ type filter hook input priority 0; {dropping}\n}}
-                chain witnessing {{ type filter hook input priority 1; {witnessing}\n}}
+                chain dropping {{ {dropping}\n}}
+                chain witnessing {{ type filter hook input priority 0; jump dropping; {witnessing}\n}}
             }}"
         ))
         .await?;

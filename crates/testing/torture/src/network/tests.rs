@@ -7,6 +7,11 @@ use std::{
     io::{Read, Write},
     net::{TcpListener, TcpStream, UdpSocket},
     os::fd::OwnedFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
     time::Duration,
 };
 
@@ -149,10 +154,30 @@ async fn a_cut_stops_tcp_and_udp_between_its_nodes_and_nothing_else_and_one_that
     for protocol in ["tcp", "udp"] {
         let Some(scene) = Scene::new().await else { return };
         let cut = scene.network.cut(&[scene.rule(&[0], &[1])]).await.unwrap();
-        nft(&format!("insert rule {} dropping meta l4proto {protocol} accept", cut.table)).await.unwrap();
+        nft(&format!("insert rule {} dropping meta l4proto {protocol} return", cut.table)).await.unwrap();
         let [sender, receiver, ..] = &scene.nodes[..] else { unreachable!() };
         sender.udp.send_to(b"!", receiver.udp.local_addr().unwrap()).unwrap();
         sender.streams_with(receiver).for_each(|mut stream| stream.write_all(b"!").unwrap());
         assert!(cut.heal().await.is_err(), "a cut that lets {protocol} through went unnoticed");
     }
+}
+
+#[tokio::test]
+async fn a_packet_that_is_on_its_way_as_a_cut_begins_is_not_taken_for_a_leak() {
+    let Some(scene) = Scene::new().await else { return };
+    let (to, is_over) = (scene.nodes[1].udp.local_addr().unwrap(), Arc::new(AtomicBool::new(false)));
+    for _ in 0..4 {
+        let (from, is_over) = (scene.nodes[0].udp.try_clone().unwrap(), is_over.clone());
+        thread::spawn(move || {
+            while !is_over.load(Relaxed) {
+                from.send_to(b"!", to).unwrap();
+            }
+        });
+    }
+    let mut leaks = Vec::new();
+    for _ in 0..60 {
+        leaks.extend(scene.network.cut(&[scene.rule(&[0], &[1])]).await.unwrap().heal().await.err());
+    }
+    is_over.store(true, Relaxed);
+    assert!(leaks.is_empty(), "{leaks:?}");
 }
