@@ -30,7 +30,7 @@ A limit was also often written into the documents where a few lines would have m
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
 | [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
-| [adopted-mapper-of-an-earlier-pass](adopted-mapper-of-an-earlier-pass.md) | A mapper that is adopted from an earlier pass gets its honest worker put on probation |
+| [adopted-mapper-of-an-earlier-pass](adopted-mapper-of-an-earlier-pass.md) | A mapper that was adopted from an earlier pass got its honest worker put on probation |
 | [all-copies-said-of-damaged-file](all-copies-said-of-damaged-file.md) | "All its copies" is said of a file that was damaged since it was last read |
 | [another-hosts-folder-installs](another-hosts-folder-installs.md) | `install.sh` took another host's folder |
 | [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
@@ -85,11 +85,14 @@ A limit was also often written into the documents where a few lines would have m
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
-| [claim-is-not-there](claim-is-not-there.md) | Four ways in which a job within its claim still lacks room |
+| [changing-leaders-demote-nobody](changing-leaders-demote-nobody.md) | Four of five coordinators waited for one that had long been dead |
+| [checksums-overrule-other-parts](checksums-overrule-other-parts.md) | Equal checksums overruled other parts, and a key found its misread job |
+| [claim-is-not-there](claim-is-not-there.md) | Ways in which a job within its claim lacked room |
 | [claim-outlives-its-disk](claim-outlives-its-disk.md) | A job could be acknowledged on a claim whose room had gone |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
-| [claims-escape-quota](claims-escape-quota.md) | A submitter's jobs together can claim more room than their quota |
+| [claims-escape-quota](claims-escape-quota.md) | A submitter's jobs together could claim more room than their quota |
 | [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
+| [client-of-0-6-finds-misread-job](client-of-0-6-finds-misread-job.md) | A client of 0.6.0 still got the job that 0.5.0 had miscounted |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
 | [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
@@ -105,13 +108,15 @@ A limit was also often written into the documents where a few lines would have m
 | [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal waited on a dropped connection |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
-| [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder take each other's session |
+| [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder took each other's session |
+| [copy-hidden-by-its-name](copy-hidden-by-its-name.md) | A compressed copy was counted twice unless it was named as usual |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
 | [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
 | [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
 | [cut-off-notary-keeps-its-run](cut-off-notary-keeps-its-run.md) | A notary that workers could not reach kept its run, and every mapper was made five times over |
 | [cut-off-notary-shows-as-ready](cut-off-notary-shows-as-ready.md) | A notary that workers could not reach showed as ready, and made jobs several times slower |
 | [cut-off-pc-stops-job-in-passes](cut-off-pc-stops-job-in-passes.md) | One PC that is partly cut off stops a job in passes |
+| [cut-witness-races](cut-witness-races.md) | The torture gave up on a cut that had held |
 | [damaged-copy-streamed-as-input](damaged-copy-streamed-as-input.md) | One damaged copy of a result was read as input |
 | [damaged-incarnation-keeps-host-out](damaged-incarnation-keeps-host-out.md) | One damaged byte in `INCARNATION` kept a coordinator out |
 | [damaged-scratch-blames-program](damaged-scratch-blames-program.md) | A damaged scratch file counted as the program's fault |
@@ -134,6 +139,7 @@ A limit was also often written into the documents where a few lines would have m
 | [dataset-unreadable-once-parent-forgotten](dataset-unreadable-once-parent-forgotten.md) | A dataset could not be read once its parent's status was forgotten |
 | [dead-disk-limits-bucket](dead-disk-limits-bucket.md) | A dead notary's disk limits a bucket |
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
+| [declared-size-hides-job](declared-size-hides-job.md) | Without checksums, a job that declared a size is found only with that size |
 | [deleted-dataset-said-kept](deleted-dataset-said-kept.md) | A deleted dataset was still said to be kept |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
@@ -161,11 +167,15 @@ A limit was also often written into the documents where a few lines would have m
 | [error-page-empties-backup](error-page-empties-backup.md) | One error page left results out of a "complete" backup |
 | [error-page-ends-listing](error-page-ends-listing.md) | One error page ended a bucket's listing |
 | [error-page-taken-for-file](error-page-taken-for-file.md) | An error page was taken for a bucket's object, or discarded an upload |
+| [estimate-fails-job-on-shrunken-disk](estimate-fails-job-on-shrunken-disk.md) | An estimate can fail a job on a disk that has shrunk a little |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
 | [every-pc-is-firewalled](every-pc-is-firewalled.md) | A job stood still when every PC was firewalled |
+| [examples-take-joined-files](examples-take-joined-files.md) | Two examples took files that had been joined wrongly |
 | [expired-upload-erases-dataset](expired-upload-erases-dataset.md) | A reopened upload that expired erased a failed job's dataset |
+| [explain-names-another-notary](explain-names-another-notary.md) | With one notary, `job explain` spoke of another |
 | [failed-backup-restores-as-whole](failed-backup-restores-as-whole.md) | The output of a `backup-host -` that had failed was a well-formed backup |
 | [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
+| [failed-look-passes-install](failed-look-passes-install.md) | Guards of `install.sh` and `restore` took a failed look for a missing file |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
 | [failed-statfs-invents-room](failed-statfs-invents-room.md) | A failed `statfs` gave the store 9 EB of room |
 | [false-table-blocks-its-own-seal](false-table-blocks-its-own-seal.md) | Nothing checked a table whose graph task could not finish |
@@ -338,6 +348,7 @@ A limit was also often written into the documents where a few lines would have m
 | [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
 | [no-udp-no-start](no-udp-no-start.md) | Under Wine, the Windows worker started only with --relay-only |
 | [no-way-back-with-a-bucket](no-way-back-with-a-bucket.md) | With a bucket, an upgrade that was given up could not be undone |
+| [node-ends-in-silence](node-ends-in-silence.md) | A node could end with no line in its log |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
 | [notary-stays-with-withdrawn-side](notary-stays-with-withdrawn-side.md) | A notary stayed at work alone among others that had withdrawn |
@@ -353,6 +364,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
 | [old-key-finds-misread-job](old-key-finds-misread-job.md) | A key of 0.5.0 found a job that had read its files otherwise |
 | [old-key-finds-wrong-import](old-key-finds-wrong-import.md) | A key of 0.5.0 still finds its miscounted import |
+| [old-list-sheet-second-job](old-list-sheet-second-job.md) | A sample with a list got a second job when its sheet was repeated from another folder |
 | [old-list-undoes-pardon](old-list-undoes-pardon.md) | A restore suspended an account that had been pardoned |
 | [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
 | [old-notary-fills-old-bucket](old-notary-fills-old-bucket.md) | A notary that missed a move of the store called every new result lost |
@@ -388,6 +400,7 @@ A limit was also often written into the documents where a few lines would have m
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
+| [packed-input-refused-late](packed-input-refused-late.md) | A pipeline's compressed input was uploaded before it proved too large |
 | [packed-surplus-is-never-shed](packed-surplus-is-never-shed.md) | Surplus copies in a pack were never shed from a well-filled disk |
 | [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
@@ -444,6 +457,7 @@ A limit was also often written into the documents where a few lines would have m
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
 | [quoted-out-refused](quoted-out-refused.md) | A command that named `/out/` inside a script was refused |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [read-error-called-loss](read-error-called-loss.md) | A read error that passed was called a loss |
 | [read-error-in-move-called-loss](read-error-in-move-called-loss.md) | A read error during a store's move passed for a loss |
 | [read-only-incoming](read-only-incoming.md) | A notary did not start if a store in `incoming` was on a disk that it could not write to |
 | [reader-voids-a-pass](reader-voids-a-pass.md) | Any reducer could make a holder discard its output |
@@ -458,6 +472,7 @@ A limit was also often written into the documents where a few lines would have m
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
 | [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
+| [reopened-upload-shares-a-grant](reopened-upload-shares-a-grant.md) | A reopened upload shares one grant between two results |
 | [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, without checksums, or with a kept input, could miss its job |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
@@ -487,9 +502,11 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
 | [restore-publishes-again](restore-publishes-again.md) | A whole restore makes an unpublished result public again |
+| [restore-replaces-live-store](restore-replaces-live-store.md) | A restore, or a move to a bucket, took a store in which another notary was at work |
 | [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md) | A restore let revoked tokens work again |
 | [restore-takes-damaged-ledger](restore-takes-damaged-ledger.md) | `restore` put a damaged ledger in the place of a sound one |
 | [restore-takes-other-files](restore-takes-other-files.md) | A restore took back other people's files on a store's disk |
+| [restored-backup-never-ends](restored-backup-never-ends.md) | A restored ledger's own backup stayed open, so nothing was freed |
 | [restored-beside-a-silent-notary](restored-beside-a-silent-notary.md) | A restored notary was saved without its share while another was down |
 | [restored-host-never-catches-up](restored-host-never-catches-up.md) | `restore --this-host` relabelled an abandoned history |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
@@ -542,9 +559,11 @@ A limit was also often written into the documents where a few lines would have m
 | [sheet-fits-other-contents](sheet-fits-other-contents.md) | A dataset was read with another study's sheet |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
 | [sheet-list-depends-on-spelling](sheet-list-depends-on-spelling.md) | A list in a sheet's cell worked only if the sheet was named without its folder |
+| [sheet-pipe-repeats-file](sheet-pipe-repeats-file.md) | A sample that is a pipe may bring another sample's file |
 | [sheet-recounts-after-dataset-delete](sheet-recounts-after-dataset-delete.md) | A sheet counted a sample again once its dataset was deleted |
 | [sheet-sample-stuck-behind-upload](sheet-sample-stuck-behind-upload.md) | A sample with no job was said to have been submitted |
 | [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
+| [shelf-file-outlives-its-job](shelf-file-outlives-its-job.md) | A cached output outlived its job after a disk error |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
 | [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
 | [short-of-files-exits](short-of-files-exits.md) | A stranger's idle connections made coordinators exit |
@@ -584,10 +603,12 @@ A limit was also often written into the documents where a few lines would have m
 | [snakemake-refuses-json-config](snakemake-refuses-json-config.md) | The Snakemake example refused some legal configurations |
 | [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
 | [snapshots-beside-a-cut-off-host](snapshots-beside-a-cut-off-host.md) | Snapshots of most coordinators let results expire by a forgotten period |
+| [sound-old-job-refused](sound-old-job-refused.md) | A sound job of an earlier release is refused if its input was cut otherwise |
 | [source-not-mapped-early](source-not-mapped-early.md) | A source's parts were sometimes not mapped until the close |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [spool-takes-granted-room](spool-takes-granted-room.md) | An import's spool took the room of its parts, which cost a download |
+| [spot-checks-hide-standstill](spot-checks-hide-standstill.md) | Spot checks hid a standstill when each PC could reach only one notary |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stale-loss-believed](stale-loss-believed.md) | A part that had been sent again was still called lost, and `job close` waited in silence |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
@@ -623,6 +644,7 @@ A limit was also often written into the documents where a few lines would have m
 | [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |
 | [suspended-worker-fetches-on](suspended-worker-fetches-on.md) | A suspended worker can fetch for 15 minutes more |
 | [suspended-worker-keeps-job-data](suspended-worker-keeps-job-data.md) | A suspended worker kept the data of ended jobs |
+| [suspension-lost-across-formats](suspension-lost-across-formats.md) | Two restores lifted a suspension, if the first went back to format 5 |
 | [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
 | [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
 | [tagged-fastq-refused-by-quota](tagged-fastq-refused-by-quota.md) | A FASTQ file that is mostly tags was refused for a quota that it fitted |
@@ -654,6 +676,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
 | [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
+| [two-urls-pass-without-checksums](two-urls-pass-without-checksums.md) | Without checksums, one object under two URLs was counted twice |
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |

@@ -158,8 +158,8 @@ mod tests {
 
     #[test]
     fn a_refusal_that_one_flipped_bit_can_cause_says_how_to_mend_the_file() {
-        for stamp in [b"assay format 1\n", b"assay format 7\n"] {
-            let refusal = check(Some(stamp), true).unwrap_err().to_string();
+        for format in [FORMATS.oldest - 1, FORMATS.newest + 1] {
+            let refusal = check(Some(encode(format).as_bytes()), true).unwrap_err().to_string();
             assert!(refusal.contains("is damaged: copy it from another node"), "{refusal}");
         }
     }
