@@ -20,19 +20,16 @@ pub enum Barrable {
 }
 
 /// The state of a [`Barrable`]. A later one is greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Standing {
     admissions: u64,
     is_barred: bool,
 }
 
 impl Standing {
-    /// That of a result which was unpublished before the ledger counted publications.
-    pub const FIRST_BAR: Self = Self { admissions: 0, is_barred: true };
-
-    /// Whether it is suspended, or not public.
-    pub fn is_barred(self) -> bool {
-        self.is_barred
+    /// The same, once it has been suspended or unpublished.
+    pub fn barred(self) -> Self {
+        Self { is_barred: true, ..self }
     }
 }
 

@@ -292,3 +292,19 @@ fn a_task_that_fits_nowhere_is_tried_ever_more_seldom() {
 fn a_dataset_does_not_expire_while_its_job_waits_for_room() {
     play("dataset-expires-at-the-door", None);
 }
+
+#[test]
+fn a_host_with_a_new_disk_serves_nothing_that_was_barred_before_a_restore() {
+    play("new-disk-serves-before-recall", None);
+}
+
+#[test]
+fn restores_and_installs_undo_nothing_across_the_upgrade_from_0_6_0() {
+    let scripts = [
+        "unpublished-before-activate-returns",
+        "activate-hides-published-result",
+        "authority-replaced-by-older-release-returns",
+        "upgraded-host-has-no-spare",
+    ];
+    scripts.into_iter().filter(|it| script::has_release("0.6.0", it)).for_each(|it| play(it, None));
+}

@@ -44,12 +44,8 @@ fn expect_failure(name: &str, symptom: &str) {
 
 /// For a script that upgrades a grid of this release.
 fn expect_failure_after(release: &str, name: &str, symptom: &str) {
-    let version = |old| std::process::Command::new(old).arg("--version").output().unwrap().stdout;
-    match std::env::var_os("ASSAY_OLD").map(version) {
-        Some(said) if said.starts_with(format!("assay {release}").as_bytes()) => {
-            expect_failure(name, symptom)
-        }
-        _ => say(&format!("NOT RUN {name}: set ASSAY_OLD to the program of {release}")),
+    if script::has_release(release, name) {
+        expect_failure(name, symptom);
     }
 }
 
@@ -71,4 +67,9 @@ fn nested_passes_on_small_notaries() {
 #[test]
 fn new_disk_serves_before_recall() {
     expect_failure_after("0.7.0", "new-disk-serves-before-recall --earlier-format", "answered 200");
+}
+
+#[test]
+fn unpublished_by_an_earlier_release_returns() {
+    expect_failure_after("0.6.0", "unpublished-before-activate-returns --by-earlier-release", "public=True");
 }

@@ -61,9 +61,12 @@ struct List {
     /// Those of accounts, while the ledger is of a format that counts no pardons. They could pass for later than one.
     #[serde(default)]
     dormant: BTreeSet<(Barrable, Standing)>,
-    /// Every result that has been public since the grid first had standings. `None` until it has.
+    /// The results that were public when it last looked at this ledger.
     #[serde(default)]
-    once_public: Option<BTreeSet<JobId>>,
+    public: BTreeSet<JobId>,
+    /// Those that it has seen public there, and that no longer are. A ledger has no record of that before format 6.
+    #[serde(default)]
+    withdrawn: BTreeSet<JobId>,
 }
 
 impl List {
@@ -77,9 +80,8 @@ impl List {
         self.accounts.extend(other.accounts);
         self.standings.extend(other.standings);
         self.dormant.extend(other.dormant);
-        if let Some(others) = other.once_public {
-            self.once_public.get_or_insert_default().extend(others);
-        }
+        self.public.extend(other.public);
+        self.withdrawn.extend(other.withdrawn);
         // Of equal keys the map keeps the last, which is the latest.
         self.standings = BTreeMap::from_iter(self.standings).into_iter().collect();
         self
@@ -92,28 +94,25 @@ impl List {
         if ledger.format() < 6 {
             kept.dormant.extend(kept.standings.extract_if(.., |(it, _)| matches!(it, Barrable::Account(_))));
         } else {
-            // They may raise the count of a suspension that the ledger has, and must begin none.
+            // They may raise the count of a suspension that the ledger has, and must neither begin nor end one.
             let suspended = |it: &Barrable| matches!(it, Barrable::Account(name) if is_suspended(ledger, name) == Some(true));
-            kept.standings.extend(kept.dormant.extract_if(.., |(it, _)| suspended(it)));
+            let woken = kept.dormant.extract_if(.., |(it, _)| suspended(it));
+            kept.standings.extend(woken.map(|(it, standing)| (it, standing.barred())));
         }
-        if ledger.format() >= 6 || kept.once_public.is_some() {
-            kept.once_public.get_or_insert_default().extend(public_results(ledger));
-        }
+        let public = ledger.jobs().filter(|job| job.publication.is_some()).map(|job| job.id).collect();
+        kept.withdrawn = &(&kept.withdrawn | &kept.public) - &public;
+        kept.public = public;
         kept.union(Self::of(ledger))
     }
 
-    /// What was unpublished before format 6 has no standing. It shows as public in a `restored` ledger, and in none since.
-    fn uncounted_bars(&self, restored: &Ledger) -> Self {
-        let Some(once_public) = self.once_public.as_ref().filter(|_| restored.format() < 6) else {
-            return Self::default();
-        };
-        let withdrawn = public_results(restored).filter(|id| !once_public.contains(id));
-        let standings = withdrawn.map(|id| (Barrable::Result(id), Standing::FIRST_BAR)).collect();
-        Self { standings, ..Self::default() }
-    }
-
-    fn hides(&self, id: JobId) -> bool {
-        self.standings.iter().any(|(it, standing)| *it == Barrable::Result(id) && standing.is_barred())
+    /// The list for a ledger that has gone back. What was last seen withdrawn is barred, and nothing has been seen public yet.
+    fn after_restore(mut self) -> Self {
+        let mut latest = BTreeMap::from_iter(self.standings);
+        for id in std::mem::take(&mut self.withdrawn) {
+            let standing = latest.entry(Barrable::Result(id)).or_default();
+            *standing = standing.barred();
+        }
+        Self { standings: latest.into_iter().collect(), public: BTreeSet::new(), ..self }
     }
 
     fn of(ledger: &Ledger) -> Self {
@@ -166,10 +165,6 @@ fn is_suspended(ledger: &Ledger, name: &str) -> Option<bool> {
     ledger.members().find(name).map(|id| ledger.members().account(id).suspended)
 }
 
-fn public_results(ledger: &Ledger) -> impl Iterator<Item = JobId> {
-    ledger.jobs().filter(|job| job.publication.is_some()).map(|job| job.id)
-}
-
 /// One coordinator's two lists.
 pub(crate) struct Barred {
     before_restore: Option<List>,
@@ -198,6 +193,7 @@ impl Barred {
         });
         let is_restored = before_restore.is_some();
         let list = saved.unwrap_or_default().union(before_restore.unwrap_or_default());
+        let list = if is_restored { list.after_restore() } else { list };
         Ok(Self {
             before_restore: is_restored.then(|| list.clone()),
             is_logged: (!is_restored).into(),
@@ -222,12 +218,12 @@ impl Barred {
         self.incarnation.get() != Some(&Incarnation::first())
     }
 
-    /// Fails if `ledger` would not count a publication of this result, so that the list would undo it later.
-    pub async fn check_may_publish(&self, ledger: &Ledger, id: JobId) -> Result<(), Problem> {
-        if ledger.format() < 6 && self.current.lock().await.list.hides(id) {
+    /// Fails if `ledger` would not count a publication, so that any coordinator's list could undo it later.
+    pub fn check_may_publish(&self, ledger: &Ledger) -> Result<(), Problem> {
+        if ledger.format() < 6 && self.may_be_restored() {
             return Err(Cause::Conflict.because(
-                "this result was unpublished before the grid went back to a backup of an earlier format. Run `assay cluster \
-                 activate`, which hides it, and then publish it",
+                "this grid has been restored, and its format is too old to tell a new publication from one that was withdrawn. \
+                 Run `assay cluster activate`, and then publish",
             ));
         }
         Ok(())
@@ -257,10 +253,11 @@ pub(crate) async fn keep_current(shared: Arc<Shared>) {
 
 async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
     if !shared.barred.is_logged.load(SeqCst) {
-        let uncounted = shared.replica.read(|ledger| list.uncounted_bars(ledger)).await?;
         log(shared, list).await?;
+        // It must have seen what is public before anybody can unpublish it.
         let mut current = shared.barred.current.lock().await;
-        *current = CurrentList { list: current.list.clone().union(uncounted), is_saved: false };
+        let list = shared.replica.read(|ledger| current.list.updated_by(ledger)).await?;
+        *current = CurrentList { list, is_saved: false };
         shared.barred.is_logged.store(true, SeqCst);
     }
     try_to_save(shared).await?;

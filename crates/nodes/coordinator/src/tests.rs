@@ -410,6 +410,9 @@ async fn after_a_restore_a_coordinator_with_no_list_logs_a_slower_ones_and_waits
     grid.crash(2);
     let node = grid.node(0);
     assert!(node.barred.check_is_logged().is_err());
+    let (notary, peer) = (Client::new(&grid.notary, Default::default()), &grid.roster.coordinators[0].peer);
+    let reply: Reply = notary.call(peer, coordinator_path::ASK, &Ask::RevokedTokens, 1 << 20).await.unwrap();
+    assert!(matches!(reply, Reply::Unavailable(_)), "{reply:?}");
     let log = async { while crate::barred::peers::log_peers_lists(node).await.is_err() {} };
     tokio::time::timeout(harness::TEST_TIMEOUT, log).await.unwrap();
     assert!(node.barred.check_is_logged().is_ok());

@@ -105,7 +105,11 @@ impl FromRequestParts<Arc<Shared>> for Operator {
 
 /// The ledger, with every command that any coordinator has acknowledged so far.
 pub async fn read(shared: &Shared) -> Result<Ledger, Problem> {
-    shared.barred.check_is_logged()?;
+    if shared.barred.check_is_logged().is_err() {
+        // With no majority nothing can be logged, and that is the reason to give.
+        shared.replica.read(|_| ()).await.map_err(|why| Cause::Unavailable.because(why))?;
+        shared.barred.check_is_logged()?;
+    }
     loop {
         let ledger = shared.replica.read(|ledger| Ledger::clone(ledger)).await;
         let ledger = ledger.map_err(|why| Cause::Unavailable.because(why))?;

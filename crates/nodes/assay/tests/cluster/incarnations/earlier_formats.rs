@@ -29,8 +29,23 @@ fn restore(cluster: &mut Cluster, file: &str) {
     cluster.await_trusted().unwrap();
 }
 
+fn await_page(cluster: &Cluster, job: JobId, status: u16) {
+    let url = format!("{}/v1/public/results/{job}", cluster.manifest().api[0]);
+    let has_status = || Ok((block_on(reqwest::get(&url))?.status() == status).then_some(()));
+    until(&format!("the page of {job} to be a {status}"), TIMEOUT, has_status).unwrap();
+}
+
+fn order(cluster: &Cluster, lines: &str) {
+    lines.split("; ").for_each(|line| _ = run(cluster, line).unwrap());
+}
+
 fn activate(cluster: &Cluster) {
     until("the activation", TIMEOUT, || Ok(run(cluster, "cluster activate").ok())).unwrap();
+    // No backup can be made until then.
+    let stamp = cluster.node("notary-0").unwrap().dir.join("store/FORMAT");
+    let newest = assay_protocol::stamp::encode(assay_protocol::FORMATS.newest);
+    until("the store's migration", TIMEOUT, || Ok((fs::read_to_string(&stamp)? == newest).then_some(())))
+        .unwrap();
 }
 
 #[test]
@@ -48,21 +63,14 @@ fn what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation()
     assert!(publish(late).unwrap_err().contains("assay cluster activate"));
 
     activate(&cluster);
-    let await_page = |job: JobId, status: u16| {
-        let url = format!("{}/v1/public/results/{job}", cluster.manifest().api[0]);
-        let has_status = || Ok((block_on(reqwest::get(&url))?.status() == status).then_some(()));
-        until(&format!("the page of {job} to be a {status}"), TIMEOUT, has_status).unwrap();
-    };
-    [early, late].into_iter().for_each(|job| await_page(job, 404));
+    [early, late].into_iter().for_each(|job| await_page(&cluster, job, 404));
     publish(late).unwrap();
-    [late, kept].into_iter().for_each(|job| await_page(job, 200));
+    [late, kept].into_iter().for_each(|job| await_page(&cluster, job, 200));
 }
 
 #[test]
 fn a_suspension_and_a_pardon_outlast_a_return_to_format_5_and_the_next_restore() {
     let mut cluster = cluster_of_format_5();
-    let order =
-        |cluster: &Cluster, lines: &str| lines.split("; ").for_each(|it| _ = run(cluster, it).unwrap());
     order(&cluster, "invitation create bob; invitation create eve");
     back_up_on(&cluster, 1, "monday");
     activate(&cluster);
@@ -81,4 +89,38 @@ fn a_suspension_and_a_pardon_outlast_a_return_to_format_5_and_the_next_restore()
         let is_suspended = |name| accounts.iter().find(|account| account.name == name).unwrap().suspended;
         assert_eq!(["eve", "bob"].map(is_suspended), [true, false], "{day}");
     }
+}
+
+#[test]
+fn a_list_hides_what_it_has_seen_withdrawn_in_format_5_and_nothing_else() {
+    let mut cluster = cluster_of_format_5();
+    let [before, after, kept] = [1, 2, 3].map(|seed| finished_job(&cluster, seed));
+    order(&cluster, &format!("job publish {before}; job publish {after}"));
+    back_up_on(&cluster, 1, "monday");
+    order(&cluster, &format!("job publish {kept}; job unpublish {kept}; job publish {kept}"));
+    back_up_on(&cluster, 1, "tuesday");
+    order(&cluster, &format!("job unpublish {before}"));
+
+    restore(&mut cluster, "monday-0.tar");
+    order(&cluster, &format!("job unpublish {after}"));
+    activate(&cluster);
+    restore(&mut cluster, "tuesday-0.tar");
+    activate(&cluster);
+    [before, after].into_iter().for_each(|job| await_page(&cluster, job, 404));
+    await_page(&cluster, kept, 200);
+}
+
+#[test]
+fn a_pardon_from_before_a_return_to_format_5_outranks_no_later_suspension() {
+    let mut cluster = cluster_of_format_5();
+    order(&cluster, "invitation create eve");
+    back_up_on(&cluster, 1, "monday");
+    activate(&cluster);
+    order(&cluster, "account suspend eve; account pardon eve");
+    restore(&mut cluster, "monday-0.tar");
+    activate(&cluster);
+    back_up_on(&cluster, 1, "tuesday");
+    order(&cluster, "account suspend eve");
+    restore(&mut cluster, "tuesday-0.tar");
+    assert!(block_on(cluster.client().accounts()).unwrap().iter().any(|it| it.name == "eve" && it.suspended));
 }
