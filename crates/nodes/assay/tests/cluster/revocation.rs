@@ -103,15 +103,17 @@ fn a_suspended_worker_can_fetch_no_more_from_a_notary_until_it_is_pardoned() {
     cluster.await_workers(2).unwrap();
     let ([ann, bob], grid) = (pcs.each_ref().map(key_of), grid_key(&cluster));
     let notary = cluster.roster().notaries[0].peer.clone();
-    let fetch = |worker: &SecretKey| {
+    let fetch_with = |worker: &SecretKey, signer: &SecretKey| {
         let request =
-            axum::http::Request::post("/v1/pieces").body(fetch_request(worker, &grid).into()).unwrap();
+            axum::http::Request::post("/v1/pieces").body(fetch_request(worker, signer).into()).unwrap();
         block_on(async {
             assay_https::Client::new(worker, Default::default()).send(&notary, request).await.map(drop)
         })
     };
+    let fetch = |worker| fetch_with(worker, &grid);
     let await_served = |worker| until("the notary to serve it", TIMEOUT, || Ok(fetch(worker).ok())).unwrap();
     await_served(&ann);
+    assert!(fetch_with(&ann, &ann).is_err(), "a worker can sign its own capability");
 
     cluster.command(["account", "suspend", "ann"]).succeed().unwrap();
     let refused = || Ok(fetch(&ann).err().filter(|why| why.to_string().contains("no longer admits you")));
