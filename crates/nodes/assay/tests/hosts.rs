@@ -118,6 +118,11 @@ fn a_full_notary_disk_refuses_new_jobs_and_loses_nothing() {
 }
 
 #[test]
+fn a_new_disk_that_is_too_small_for_its_share_stops_no_later_backup() {
+    play("small-disk-backup.sh");
+}
+
+#[test]
 fn the_ledger_has_room_whatever_fills_the_disk_that_it_shares_with_the_store() {
     play("shared-disk.sh");
 }

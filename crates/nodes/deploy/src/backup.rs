@@ -234,7 +234,8 @@ async fn await_share(dir: &Path) -> Result<()> {
     for (mark, why) in [
         (
             assay_notary::Config::REFILLING,
-            "began on an empty disk, or its store was replaced, and it does not have its share yet. Is its disk mounted?",
+            "began on an empty disk, or its store was replaced, and it does not have its share yet. Is its disk mounted? \
+             If it is too full for its share, abandon this backup and begin another.",
         ),
         (
             assay_notary::Config::CATCHING_UP,

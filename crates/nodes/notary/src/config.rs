@@ -130,7 +130,7 @@ impl Config {
     /// The folder in its own in which other stores can be put, each in a folder. It takes their objects in when it starts.
     pub const INCOMING: &str = "incoming";
 
-    /// The file that lies in its folder from when it finds its store empty, or replaced, until it holds its share.
+    /// The file that lies in its folder from when it finds its store empty, or replaced, until it holds its share, or all of that which fits.
     pub const REFILLING: &str = "REFILLING";
 
     /// The file that lies in its folder from each start on a disk, after its store is replaced, and in each backup, until it has copied what it lacks.

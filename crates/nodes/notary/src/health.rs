@@ -3,7 +3,7 @@
 //! A notary whose disk has failed, or that is cut off from the others or from their bucket, *withdraws*: it ends its session, so that its work
 //! goes to other notaries.
 
-use std::{collections::VecDeque, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
 use assay_commitment::NodeId;
@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::notary::Notary;
 
 /// How often a notary looks at its health, to tell of a change or to act on it.
-const RECONSIDER_EVERY: Duration = Duration::from_millis(250);
+pub(crate) const RECONSIDER_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_SPLIT_EVERY: Duration = Duration::from_secs(1);
 /// In a split, the other side is taken for gone only once so many answers in a row have left it out.
 const OFFLINE_AFTER_ANSWERS: usize = 6;
 /// Time enough to get past one dead coordinator.
-const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Notary {
     /// A notary that is still catching up serves all the same, from the others' copies. It is "not ready" so that
@@ -101,34 +101,6 @@ impl Notary {
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }
             sleep(RECONSIDER_EVERY).await;
-        }
-    }
-
-    /// Keeps the marks of a disk that may be [a new one](crate::Config::REFILLING), or [an old one](crate::Config::CATCHING_UP). Both
-    /// are set again whenever the store's folder is replaced. It never returns.
-    pub async fn keep_marking(&self, refilling: PathBuf, catching_up: PathBuf) {
-        // If data is lost, the real disk may only be unmounted.
-        let is_refilled = |share: &ShareHealth| share.is_caught_up() && share.lost.is_empty();
-        // Others stand in for a disk that is full.
-        let has_share = |share: &ShareHealth| {
-            share.is_caught_up() && !share.may_lack_for_backup
-                || share.obstacle == Some(assay_store::Error::Full)
-        };
-        let marks = [(refilling, is_refilled as fn(&ShareHealth) -> bool), (catching_up, has_share)];
-        let mut are_set = [true; 2];
-        loop {
-            for ((mark, is_done), is_set) in marks.iter().zip(&mut are_set) {
-                if *is_set && is_done(&self.store.health()) {
-                    tokio::fs::remove_file(mark).await.ok();
-                    *is_set = false;
-                }
-            }
-            if timeout(RECONSIDER_EVERY, self.store.until_replaced()).await.is_ok() {
-                for (mark, _) in &marks {
-                    tokio::fs::File::create(mark).await.ok();
-                }
-                are_set = [true; 2];
-            }
         }
     }
 

@@ -24,6 +24,7 @@ mod inputs;
 mod intake;
 mod job;
 mod jobs;
+mod marks;
 mod metrics;
 mod migration;
 mod node;
