@@ -64,7 +64,7 @@ pub use crate::{
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},
-    storage::{LogEnd, check_copy, format, holds_data, is_copy, lock, restore_blank},
+    storage::{LogEnd, check_copy, format, holds_data, is_copy, lock, mark_copy, restore_blank},
     unreadable::set_aside_if_unreadable,
 };
 

@@ -97,6 +97,7 @@ pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
 /// shows that the list of voters is current: a change to it would have been committed by such a quorum.
 ///
 /// More disks than that may be *known* to be copies or empty, as in a whole restore. An absent voter is then waited for too.
+/// If all are, so is every listed member: the copies may be of an earlier day than its own, and not know that it votes.
 fn remember_everything(reports: &[MemberReport]) -> bool {
     let (everybody, present) = (everybody(reports), members(reports, |_| true));
     let (voters, lost) = (Voters::newest(reports), lost_disks(reports));
@@ -109,7 +110,7 @@ fn remember_everything(reports: &[MemberReport]) -> bool {
         absent + (set & unproven).len().min(forgetful_max) < majority
             && (absent == 0 || (set - intact).len() < majority)
     };
-    (missing(reports).is_empty() || voters.sets().all(remembers))
+    (missing(reports).is_empty() || !intact.is_empty() && voters.sets().all(remembers))
         && voters.sets().all(|set| (set & lost).len() < majority(set.len()))
 }
 
@@ -242,12 +243,20 @@ impl Election {
     }
 
     /// The voter with the newest log, among the voters of the newest log.
+    ///
+    /// If no disk is intact, the voters' logs may be of an earlier day than another member's, and that member need not know what it
+    /// has applied. So none of them may then campaign against a newer log.
     fn ordinary(reports: &[MemberReport]) -> Option<Self> {
         if !has_quorum(reports, |report| report.trust != DiskTrust::Forked) {
             return None;
         }
         let voters = Voters::newest(reports).any();
-        Self::of(newest(reports.iter().filter(|report| voters.contains(report.member_id)))?, None, reports)
+        let candidate = newest(reports.iter().filter(|report| voters.contains(report.member_id)))?;
+        let newer = listed(reports) & members(reports, |report| report.last() > candidate.last());
+        if intact(reports).is_empty() && !newer.is_empty() {
+            return None;
+        }
+        Self::of(candidate, None, reports)
     }
 
     /// If the voters cannot go on, as when the logs are from before most of them retired, the listed members become
@@ -330,4 +339,40 @@ fn disks_of_release_0_3_count_as_a_restore_only_beside_newer_members() {
         Vec::from_iter(newer_than_restore(&[0, 1, 2, 3, 4].map(report)).iter())
     };
     assert_eq!([DiskTrust::Unproven, DiskTrust::Unmarked].map(newer_with), [vec![3, 4], vec![]]);
+}
+
+#[cfg(test)]
+mod after_a_whole_restore {
+    use super::*;
+    use crate::recovery::{LogPosition, RecoveryState};
+
+    /// Each member has a log of so many entries, with the voters 0, 1 and 2. As in release 0.3, none records what it has applied.
+    fn elected(listed: &[MemberId], disks: &[(MemberId, DiskTrust, u64)]) -> Option<(MemberId, bool)> {
+        let report = |&(id, trust, entries): &(MemberId, DiskTrust, u64)| {
+            let log = (0..entries).map(|index| LogPosition { term: 1, index }).collect();
+            let (listed, voters) = (listed.iter().copied().collect(), Voters::steady((0..3).collect()));
+            RecoveryState::boot(0, trust).report(id, (1, listed), 1, (log, None), voters)
+        };
+        let quorum = RecoveryQuorum::find(&Vec::from_iter(disks.iter().map(report)))?;
+        Some((quorum.candidate, quorum.new_voters.is_some()))
+    }
+
+    #[test]
+    fn the_newest_log_wins_although_a_replacement_has_it() {
+        let beside = |trust, entries| {
+            elected(&[1, 2, 3], &[(1, trust, 5), (2, trust, 5), (3, DiskTrust::Restored, entries)])
+        };
+        assert_eq!(beside(DiskTrust::Restored, 9), Some((3, true)));
+        for entries in [0, 4, 5] {
+            assert_eq!(beside(DiskTrust::Restored, entries), Some((1, false)), "{entries} entries");
+        }
+        // The voters' own disks have every commit, so the rest of the replacement's log is none.
+        assert_eq!(beside(DiskTrust::Unproven, 9), Some((1, false)));
+    }
+
+    #[test]
+    fn a_member_that_was_added_since_the_others_files_is_waited_for() {
+        let without_it = |trust| elected(&[0, 1, 2, 3], &[0, 1, 2].map(|id| (id, trust, 5)));
+        assert_eq!([DiskTrust::Restored, DiskTrust::Unproven].map(without_it), [None, Some((0, false))]);
+    }
 }

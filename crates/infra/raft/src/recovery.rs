@@ -63,7 +63,7 @@ pub enum DiskTrust {
     Proven,
     /// The member has applied entries that the cluster has lost. It keeps them, and stays fenced.
     Forked,
-    /// Like `Unproven`, but release 0.3 wrote the disk, so nothing would show it if its files were copies.
+    /// Like `Unproven`, but release 0.3 wrote the disk, so nothing would show it if its files were copied by hand.
     Unmarked,
 }
 

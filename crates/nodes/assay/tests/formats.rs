@@ -114,6 +114,7 @@ fn the_backups_of_earlier_releases_are_restored() -> Result<()> {
         backup.map(|backup| unpack(&Path::new(FIXTURES).join(backup), &dir)).transpose()?;
 
         grid.run("restore --whole-grid --coordinator coordinator.toml --notary notary.toml backup.tar")?;
+        assert!(assay_raft::is_copy(&dir.join("coordinator")), "it would pass for the host's own disk");
         grid.start_trusted_nodes()?;
         grid.run("job fetch first --out again")?;
         assert_eq!(grid.read("again/spectrum.histo")?, grid.read("result/spectrum.histo")?);

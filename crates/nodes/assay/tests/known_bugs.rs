@@ -308,3 +308,11 @@ fn restores_and_installs_undo_nothing_across_the_upgrade_from_0_6_0() {
     ];
     scripts.into_iter().filter(|it| script::has_release("0.6.0", it)).for_each(|it| play(it, None));
 }
+
+#[test]
+fn a_whole_restore_of_the_files_of_0_3_0_goes_back_to_those_of_a_replacement_that_is_first() {
+    let script = "earlier-file-wins-beside-replacement";
+    if script::has_release("0.3.0", script) {
+        play(script, None);
+    }
+}

@@ -73,8 +73,3 @@ fn new_disk_serves_before_recall() {
 fn unpublished_by_an_earlier_release_returns() {
     expect_failure_after("0.6.0", "unpublished-before-activate-returns --by-earlier-release", "public=True");
 }
-
-#[test]
-fn earlier_file_wins_beside_replacement() {
-    expect_failure_after("0.3.0", "earlier-file-wins-beside-replacement", "result is gone");
-}

@@ -51,7 +51,7 @@ use assay_https::{StreamListener, only_for};
 use assay_program::Catalog;
 use assay_protocol::Build;
 use assay_raft::Replica;
-pub use assay_raft::{MEMBER_IDS_MAX, lock, recovery::LogPosition};
+pub use assay_raft::{MEMBER_IDS_MAX, lock, mark_copy, recovery::LogPosition};
 use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 

@@ -190,7 +190,7 @@ impl Restore {
             Ok(fit) if fit == Some(Fit::OtherHistory) || joins.is_some() && !began_from_it => {
                 "is of another incarnation"
             }
-            Ok(_) => return Ok(()),
+            Ok(_) => return Ok(assay_coordinator::mark_copy(folder.draft())?),
         };
         eprintln!(
             "The file {flaw}, so only its store is restored. The ledger will come from the other hosts."

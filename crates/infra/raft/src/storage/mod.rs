@@ -61,6 +61,16 @@ pub fn restore_blank(dir: &Path) -> io::Result<()> {
     Disk::open(&dir.join(LOG_NAME))?.mark_restored()
 }
 
+/// Records that this folder's log, if it has one, is a copy. Only a log of release 0.3 would not show that by itself.
+pub fn mark_copy(dir: &Path) -> io::Result<()> {
+    if !dir.join(LOG_NAME).try_exists()? {
+        return Ok(());
+    }
+    let disk = Disk::open(&dir.join(LOG_NAME))?;
+    let contents = disk.load()?;
+    if contents.whole && contents.is_unmarked { disk.mark_restored() } else { Ok(()) }
+}
+
 /// The disk's error, if it cannot read one of the member's files to the end.
 pub fn read_error(dir: &Path) -> Option<io::Error> {
     const EIO: i32 = 5;
