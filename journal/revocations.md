@@ -17,12 +17,13 @@ They were weighed by argument.
 
 ## A coordinator with no list
 
-One whose disk was new [answered before the others had logged theirs](bugs/new-disk-serves-before-recall.md). From format 7 on, each fetches those lists and logs them too. It does so at each start from a whole restore until the confirmation, and needs answers from a majority.
+One whose disk was new [answered before the others had logged theirs](bugs/new-disk-serves-before-recall.md). Now each fetches those lists and logs them too. It does so at each start from a whole restore until the confirmation, and needs answers from a majority.
 
 | Option | Why not |
 |---|---|
 | Wait until every other says that its list is logged | One that is dead, or cut off from the leader, would stop the grid. |
 | Log a mark for each list, and answer once a majority's are there | It needs a new table in the ledger, and does not wait for the one coordinator that has the newest list. |
+| Ask only from format 7 on, as for any new request | The first restore after an upgrade is of an older backup. An earlier release answers 404, which counts as an empty list. |
 | Ask at every start | Each restart beside a silent host would take 2 s longer. |
 
 ## Limits

@@ -299,6 +299,12 @@ fn a_host_with_a_new_disk_serves_nothing_that_was_barred_before_a_restore() {
 }
 
 #[test]
+fn a_host_with_a_new_disk_serves_nothing_barred_after_the_restore_of_a_backup_of_0_7_0() {
+    let scripts = ["new-disk-serves-before-recall --earlier-format", "restored-grid-upgrades-host-by-host"];
+    scripts.into_iter().filter(|it| script::has_release("0.7.0", it)).for_each(|it| play(it, None));
+}
+
+#[test]
 fn restores_and_installs_undo_nothing_across_the_upgrade_from_0_6_0() {
     let scripts = [
         "unpublished-before-activate-returns",

@@ -65,11 +65,6 @@ fn nested_passes_on_small_notaries() {
 }
 
 #[test]
-fn new_disk_serves_before_recall() {
-    expect_failure_after("0.7.0", "new-disk-serves-before-recall --earlier-format", "answered 200");
-}
-
-#[test]
 fn unpublished_by_an_earlier_release_returns() {
     expect_failure_after("0.6.0", "unpublished-before-activate-returns --by-earlier-release", "public=True");
 }

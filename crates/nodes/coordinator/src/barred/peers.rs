@@ -4,10 +4,10 @@
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use anyhow::ensure;
-use assay_https::{Client, Postcard};
+use assay_https::{Client, Error, Postcard};
 use assay_ledger::Ledger;
 use assay_raft::recovery::majority;
-use axum::{Router, routing::post};
+use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::{List, log};
@@ -24,7 +24,7 @@ pub(crate) async fn log_peers_lists(shared: &Shared) -> anyhow::Result<()> {
     let is_due = |ledger: &Ledger| {
         let is_unconfirmed =
             ledger.awaits_confirmation() || ledger.unrecorded_cold_start(replica.cold_start()).is_some();
-        ledger.format() >= 7 && is_unconfirmed && barred.may_be_restored()
+        is_unconfirmed && barred.may_be_restored()
     };
     if replica.read(|ledger| is_due(ledger)).await? {
         log(shared, &gather(shared).await?).await?;
@@ -39,8 +39,11 @@ async fn gather(shared: &Shared) -> anyhow::Result<List> {
     for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
         let client = client.clone();
         calls.spawn(timeout(PEERS_TIMEOUT, async move {
-            let json: String = client.call(&member.peer, PATH, &(), LIST_BYTES_MAX).await?;
-            anyhow::Ok(serde_json::from_str::<List>(&json)?)
+            match client.call::<_, String>(&member.peer, PATH, &(), LIST_BYTES_MAX).await {
+                // A release before 0.8.0 shows no list, and to wait for one would stop the grid in mid-upgrade.
+                Err(Error::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(List::default()),
+                json => anyhow::Ok(serde_json::from_str::<List>(&json?)?),
+            }
         }));
     }
     let lists = Vec::from_iter(calls.join_all().await.into_iter().flatten().flatten());
