@@ -9,4 +9,4 @@
   - A gateway cannot tell twins from a lone worker that keeps redialling a slow coordinator. The worker can.
   - A new kind of message would need a new protocol. So the notice is a refusal with a known text, and is sent only to builds that know it.
 - **Test:** `two_pcs_with_copies_of_one_folder_both_work`, which failed before; `a_copied_worker_that_can_get_no_new_key_says_why_and_keeps_the_old_one`; `a_worker_gives_way_only_when_it_is_displaced_at_once_again_and_again`.
-- **Cost:** The PC that gives way deletes its outputs, which are made again. One that waits disturbs the other for some seconds at each try. Two workers of earlier releases still throw each other out.
+- **Cost:** The PC that gives way deletes its outputs, which are made again. One that can get no new key tries again every five minutes, and each try ends the other PC's running tasks, as an independent check showed. Two workers of earlier releases still throw each other out.

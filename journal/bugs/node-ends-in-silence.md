@@ -12,6 +12,6 @@
 
 - **Cause:** Unknown for the one that was seen. One way fits, and repeats on real processes: the system sends SIGHUP to a paused process group when its parent ends.
   A lab's nodes each have a group, so a paused one ends in silence if the lab's supervisor is killed. A service under systemd has a session of its own, and gets no such signal.
-- **Fix:** The two silent ways now log a line. Other signals are left to the system: a handler would undo `nohup`, and a node that hangs would no longer end at SIGTERM.
-- **Test:** `a_coordinator_and_a_notary_that_are_interrupted_say_so`. The worker's line has none.
+- **Fix:** A notary now logs a line at SIGINT. We undid the like lines of coordinators and workers: an independent check showed that a coordinator whose log is stalled then never stopped. Other signals are left to the system: a handler would undo `nohup`, and a node that hangs would no longer end at SIGTERM.
+- **Test:** `a_notary_that_is_interrupted_says_so`.
 - **Cost:** A notary whose log hangs takes 2 s longer to stop.

@@ -39,11 +39,7 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
             let mut coordinator = Coordinator::start(Config::read(&file.config)?, catalog).await?;
             let ended = tokio::select! {
                 failure = coordinator.failed() => failure,
-                interrupted = tokio::signal::ctrl_c() => {
-                    interrupted?;
-                    tracing::info!("the coordinator stops, since it was sent SIGINT");
-                    Ok(())
-                }
+                interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
             };
             coordinator.shutdown().await;
             ended

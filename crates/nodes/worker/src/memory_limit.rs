@@ -83,9 +83,6 @@ impl MemoryLimit {
             thread::sleep(Duration::from_secs_f64(seconds).clamp(SLEEP_MIN, SLEEP_MAX));
         }
         if self.is_leaving.load(Relaxed) {
-            tracing::info!(
-                "the worker has reached its limit of memory while it was leaving, and stops at once"
-            );
             process::exit(0);
         }
         tracing::warn!(

@@ -108,13 +108,12 @@ fn five_restart_without_one_that_has_long_been_dead() {
 }
 
 #[test]
-fn a_coordinator_and_a_notary_that_are_interrupted_say_so() {
+fn a_notary_that_is_interrupted_says_so() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    for name in [Role::Notary, Role::Coordinator].map(|role| cluster.names(role).remove(0)) {
-        crate::lab::signal("INT", cluster.node(&name).unwrap().pid);
-        until("it to stop", TIMEOUT, || Ok((!cluster.is_running(&name)).then_some(()))).unwrap();
-        assert!(fs::read_to_string(cluster.log(&name)).unwrap().contains("stops, since it was sent SIGINT"));
-    }
+    let name = cluster.names(Role::Notary).remove(0);
+    crate::lab::signal("INT", cluster.node(&name).unwrap().pid);
+    until("it to stop", TIMEOUT, || Ok((!cluster.is_running(&name)).then_some(()))).unwrap();
+    assert!(fs::read_to_string(cluster.log(&name)).unwrap().contains("stops, since it was sent SIGINT"));
 }
 
 #[test]
