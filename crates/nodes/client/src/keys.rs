@@ -53,7 +53,7 @@ impl Client {
     }
 
     /// Likewise, but `None` also if the coordinator cannot say.
-    async fn known_key_use(&self, key: &str) -> Result<Option<KeyUse>, Error> {
+    pub(crate) async fn known_key_use(&self, key: &str) -> Result<Option<KeyUse>, Error> {
         match self.key_use(key).await {
             Err(Error::Refused(_)) => Ok(None),
             found => found,

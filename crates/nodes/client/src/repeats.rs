@@ -17,7 +17,7 @@ use indicatif::ProgressBar;
 use percent_encoding::percent_decode_str;
 
 pub(crate) use self::{
-    pipes::PipeWatch,
+    pipes::{PipeWatch, SheetWatch},
     spellings::{check_objects, check_spellings},
 };
 use crate::{LocalFile, input::warn, measured_input::MeasuredInput};

@@ -43,9 +43,11 @@ fn the_last_sample_counts_without_a_line_end_and_files_that_disagree_are_refused
 #[test]
 fn two_samples_on_one_line_are_refused() {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("set.fam"), "f a 0 0 0 0\nf b 0 0 0 0f c 0 0 0 0\nf d 0 0 0 0\n").unwrap();
     fs::write(dir.path().join("set.bed"), [0; 5]).unwrap();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/kinship/describe");
-    let said = Command::new(script).arg(dir.path().join("set")).succeed().unwrap_err().to_string();
-    assert!(said.contains("joined without a line end"), "{said}");
+    for samples in ["f a 0 0 0 0\nf b 0 0 0 0f c 0 0 0 0\nf d 0 0 0 0\n", "f a 0 0 0 0f b 0 0 0 0\n"] {
+        fs::write(dir.path().join("set.fam"), samples).unwrap();
+        let said = Command::new(script).arg(dir.path().join("set")).succeed().unwrap_err().to_string();
+        assert!(said.contains("joined without a line end"), "{said}");
+    }
 }

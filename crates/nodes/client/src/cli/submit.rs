@@ -22,7 +22,10 @@ use super::{
     submit_args::{KmerArgs, ReadArgs, parse_name},
     wait::{ensure_finalized, wait},
 };
-use crate::{Client, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, submit::is_outage};
+use crate::{
+    Client, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, repeats::SheetWatch,
+    submit::is_outage,
+};
 
 /// It is no doc comment, because rustdoc would take its table for code.
 const FILES_HELP: &str = "\
@@ -83,6 +86,8 @@ struct Identity {
     name: Option<String>,
     /// What to advise if its upload is cut off.
     resume: String,
+    /// For a sample, the sheet's input, which its pipes must not repeat.
+    among: Option<SheetWatch>,
 }
 
 impl Submit {
@@ -101,7 +106,7 @@ impl Submit {
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let identity = Identity { key, name: self.name.clone(), resume };
+        let identity = Identity { key, name: self.name.clone(), resume, among: None };
         let (client, id, is_earlier) =
             self.upload(grid, catalog, self.kmer_planner()?, &self.sheet, &self.files, identity).await?;
         if is_earlier {
@@ -125,11 +130,14 @@ impl Submit {
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
-        Identity { key, name, resume }: Identity,
+        Identity { key, name, resume, among }: Identity,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?;
-        let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
+        let mut input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
+        if let Some(watch) = among.filter(|_| !self.read_args.repeats.allow_repeats) {
+            input.change_pipes(|pipe| watch.over(pipe));
+        }
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();

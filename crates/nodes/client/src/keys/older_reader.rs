@@ -8,7 +8,7 @@ use std::{path::Path, sync::Arc};
 use anyhow::{Context, ensure};
 use assay_api::{Cause, KeyUse, NewUpload, Upload, UploadRoom};
 use assay_commitment::{Hash, PieceTable};
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutOptions, Program};
 use indicatif::ProgressBar;
 
@@ -21,6 +21,14 @@ use crate::{
     upload::Uploader,
 };
 
+/// An input, and how it is to be cut.
+type Reading<'a> = (&'a MeasuredInput<'a>, Arc<dyn Program>, CutOptions);
+
+/// Added to the refusal of a request that has the files of its key's job, but does not give its parts.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct MayBeMisread(String);
+
 impl Client {
     /// Fails unless the URLs, which have not changed, give the parts of the job that the key has made. That is known if today's
     /// reader cut those. Otherwise they are imported again, into an upload that is then given up.
@@ -28,13 +36,24 @@ impl Client {
         &self,
         request: &JobRequest,
         job: &Upload,
-        (input, program, cutting): (&MeasuredInput<'_>, Arc<dyn Program>, CutOptions),
+        reading: Reading<'_>,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let (JobRequest { plan, key, options, .. }, id) = (request, job.id);
-        if self.known_key_use(key).await?.is_some_and(|it| it.id == id && it.read_as_today) {
+        if self.known_key_use(&request.key).await?.is_some_and(|it| it.id == job.id && it.read_as_today) {
             return Ok(());
         }
+        self.import_again(request, (job.id, &job.draft, job.submitted_input), reading, progress).await
+    }
+
+    /// Fails unless the import gives the parts whose root is `submitted`.
+    async fn import_again(
+        &self,
+        request: &JobRequest,
+        (id, draft, submitted): (JobId, &Pipeline, Option<Hash>),
+        (input, program, cutting): Reading<'_>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let JobRequest { plan, key, options, .. } = request;
         let doubt = doubt(key, id);
         warn(progress, &format!("{doubt}. They are read again, to find out"));
         let fingerprint = Hash::of_value("assay second reading", &id);
@@ -42,7 +61,7 @@ impl Client {
         let opening = NewUpload {
             key: fingerprint.to_string(),
             fingerprint,
-            draft: job.draft.clone(),
+            draft: draft.clone(),
             expected_bytes: 1,
             sources: 0,
             room: UploadRoom { input_bytes, result_bytes: Some(0), ..Default::default() },
@@ -76,7 +95,7 @@ impl Client {
             format!("{doubt} (see `assay job status {id}`), and they cannot be read again")
         })?;
         let parts = PieceTable(request.arrange(acks.iter().map(|ack| ack.body.piece).collect()));
-        ensure!(Some(parts.root().0) == job.submitted_input, other_parts(key, id));
+        ensure!(Some(parts.root().0) == submitted, other_parts(key, id));
         Ok(())
     }
 
@@ -100,11 +119,17 @@ impl Client {
             };
             files = tokio::task::spawn_blocking(move || files.into_iter().map(with_head).collect()).await?;
         }
-        ensure!(
-            gives_same_parts(request, &files, earlier, catalog).await?,
-            other_parts(&request.key, earlier.id)
-        );
-        Ok(())
+        if gives_same_parts(request, &files, earlier, catalog).await? {
+            return Ok(());
+        }
+        ensure!(matches!(request.input, InputSource::Bucket(_)), other_parts(&request.key, earlier.id));
+        // Notaries cut several files otherwise than a client does.
+        let urls = Vec::from_iter(files.iter().map(|file| file.input_file().name.clone()));
+        let (draft, input) = (&earlier.draft, MeasuredInput::Urls(&urls, self.measure(&urls).await?));
+        let program = catalog.load(draft, request.plan.attachments())?;
+        let reading = (&input, program, request.cutting(draft, &input));
+        let job = (earlier.id, draft, earlier.submitted_input);
+        Box::pin(self.import_again(request, job, reading, &ProgressBar::hidden())).await
     }
 
     /// The files of an input that has no URLs but those of results.
@@ -123,13 +148,12 @@ fn doubt(key: &str, job: JobId) -> String {
     format!("the key \"{key}\" already made job {job}, whose files an earlier release may have misread")
 }
 
-fn other_parts(key: &str, job: JobId) -> Error {
+fn other_parts(key: &str, job: JobId) -> anyhow::Error {
     let message = format!(
-        "{}: they give other parts today, which sound files can do too. To run it again, choose another key. If you know its result \
-         to be right, use `assay job wait {job}`. If you know it to be wrong, deleting it frees the key",
-        doubt(key, job)
+        "they give other parts today, which sound files can do too. To run it again, choose another key. If you know its result to \
+         be right, use `assay job wait {job}`. If you know it to be wrong, deleting it frees the key"
     );
-    Cause::Conflict.because(message).into()
+    anyhow::Error::from(Error::from(Cause::Conflict.because(message))).context(MayBeMisread(doubt(key, job)))
 }
 
 pub(crate) fn warn_of_older_datasets(request: &JobRequest, progress: &ProgressBar) {

@@ -13,15 +13,22 @@ const COMPARED_BYTES: [u64; 3] = [64 << 10, 16 << 20, u64::MAX];
 
 struct Packed<'a> {
     file: &'a InputFile,
-    /// Its compressor, by its contents and by its name.
-    packing: (Option<&'static str>, &'a OsStr),
+    /// Its compressor, by its contents and by its name, and what that has made of it.
+    packing: (Option<&'static str>, &'a OsStr, Option<(Option<u64>, blake3::Hash)>),
+}
+
+impl<'a> Packed<'a> {
+    /// One compressor packs a file in many ways: another level gives another size, and another name or time another header.
+    fn of(file: &'a InputFile) -> Self {
+        let compressor = file.compressor();
+        let made = compressor.map(|_| (file.bytes(), blake3::hash(&file.head(COMPARED_BYTES[0]))));
+        Self { file, packing: (compressor, stem_and_ending(&file.name).1, made) }
+    }
 }
 
 /// Refuses two files that are packed in different ways and unpack to the same bytes, whatever they are called.
 pub(super) fn check_copies<'a>(files: impl Iterator<Item = &'a InputFile>) -> anyhow::Result<()> {
-    let packed =
-        files.map(|file| Packed { file, packing: (file.compressor(), stem_and_ending(&file.name).1) });
-    let mut alike = vec![packed.collect::<Vec<_>>()];
+    let mut alike = vec![Vec::from_iter(files.map(Packed::of))];
     for bytes in COMPARED_BYTES {
         let mixed = alike.into_iter().filter(|group| is_mixed(group));
         alike = mixed.flat_map(|group| divide_by_contents(group, bytes)).collect();

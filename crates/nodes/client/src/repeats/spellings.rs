@@ -75,13 +75,16 @@ impl<'a> Spelling<'a> {
         }
     }
 
-    /// `?id=1` and `?id=2` are two files, but `?download=1` adds nothing to a name.
+    /// `?id=1` and `?id=2` are two files, but `?download=1` adds nothing to a name. `?a` and `?b` are one if they have one version.
     fn may_be(&self, other: &Self) -> bool {
         let (mut ours, theirs) = (self.file.version.clone(), &other.file.version);
         // A bucket and a web server write one time in two ways.
         ours.modified.take_if(|_| ours.tag.is_some() && theirs.tag.is_some());
-        (self.parameters.is_subset(&other.parameters) || self.parameters.is_superset(&other.parameters))
-            && (ours.is_same(theirs) || !ours.is_known() && !theirs.is_known())
+        let is_nested =
+            self.parameters.is_subset(&other.parameters) || self.parameters.is_superset(&other.parameters);
+        let disagree = (self.parameters.difference(&other.parameters))
+            .any(|(name, _)| other.parameters.difference(&self.parameters).any(|(other, _)| other == name));
+        (if ours.is_known() || theirs.is_known() { ours.is_same(theirs) && !disagree } else { is_nested })
             && is_one_object(&self.place, &other.place)
     }
 }
@@ -94,9 +97,12 @@ fn two_spellings_of_a_url_are_told_from_two_files() {
     };
     let passes =
         |url, tag| check_spellings(&[file("https://host/run/a.fq?id=1", "x"), file(url, tag)]).is_ok();
-    for url in
-        ["http://ann:word@HOST/run/%61.fq?id=1", "https://host//run/./a.fq?download&id=1", "s3://run/a.fq"]
-    {
+    for url in [
+        "https://host/run/a.fq?download=1",
+        "http://ann:word@HOST/run/%61.fq?id=1",
+        "https://host//run/./a.fq?download&id=1",
+        "s3://run/a.fq",
+    ] {
         assert!(!passes(url, "x") && passes(url, "y"), "{url}");
     }
     for url in ["https://host/run/a.fq?id=2", "https://host/rerun/a.fq?id=1", "job:1/run/a.fq"] {

@@ -66,7 +66,7 @@ pub async fn open(
     let upload = assay_ledger::Upload {
         job: fresh,
         owner: submitter.name.clone(),
-        key,
+        key: key.clone(),
         fingerprint: repeated.map_or(fingerprint, |job| job.fingerprint),
         draft: draft.clone(),
         opened: unix_time(),
@@ -80,6 +80,9 @@ pub async fn open(
     let begun = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await;
     if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Full) {
         dataset_pass::renew_while_waiting(&shared, &submitter, &named).await;
+    }
+    if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Conflict) {
+        older_clients::check_conflict(&submitter, &key, &headers)?;
     }
     let Outcome::Opened(id) = begun? else {
         return Err(try_again());

@@ -2,6 +2,7 @@
 
 mod datasets;
 mod keys;
+mod older_keys;
 mod refusals;
 mod repeats;
 mod seeded;

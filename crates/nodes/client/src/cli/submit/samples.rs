@@ -13,7 +13,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use assay_api::{Acknowledged, Cause, ClusterStatus, KeyUse, signed_url::without_signature};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_program::Catalog;
+use assay_program::{Catalog, shown_name};
 use assay_sandbox::SampleSheet;
 use assay_tidewater::Params;
 use serde::Serialize;
@@ -32,9 +32,9 @@ use crate::{
         wait::{ensure_finalized, wait},
     },
     input::{is_result, is_url},
-    keys::{CannotKeepAgain, without_default_offset},
+    keys::{CannotKeepAgain, older_reader::MayBeMisread, without_default_offset},
     measured_input::MeasuredInput,
-    repeats,
+    repeats::{self, SheetWatch},
     submit::{is_conflict, is_malformed},
 };
 
@@ -83,9 +83,10 @@ impl Submit {
             sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
         let inputs =
             self.check_files((&sheet, path), grid).await.with_context(|| path.display().to_string())?;
+        let watch = SheetWatch::of(&inputs);
         let (mut jobs, mut doubted) = (Vec::new(), Vec::new());
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload = self.count_sample(grid, catalog, &name, (path, files), &input).await;
+            let upload = self.count_sample(grid, catalog, &name, (path, files), (&input, &watch)).await;
             let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
                 Err(refusal) if refusal.is::<KeyInUse>() => {
                     doubted.push(format!("{refusal:#}"));
@@ -170,7 +171,7 @@ impl Submit {
         catalog: &dyn Catalog,
         name: &str,
         (sheet, cells): (&Path, &[PathBuf]),
-        input: &InputSource,
+        (input, among): (&InputSource, &SheetWatch),
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
         let (params, choices) = (without_default_offset(planner.params), planner.choices());
@@ -186,56 +187,89 @@ impl Submit {
                 Hash::of_value("assay sample in any folder", &(&self.key, name, bare, params)).to_string();
             ([by_paths(rows), by_paths(&sorted), by_names], sorted)
         };
-        let mut rows = &expand_cells(sheet, cells)?[..];
-        // Releases before 0.7.0 made the keys of a list's own name.
-        let mut list_keys = None;
+        let upload = async |key: &String, files: &[PathBuf], earlier: Option<KeyUse>| {
+            let files = &expand_cells(sheet, files)?;
+            let with = async |planner| {
+                let identity = Identity {
+                    key: key.clone(),
+                    name: Some(name.into()),
+                    resume: RESUME.into(),
+                    among: Some(among.clone()),
+                };
+                Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity))
+                    .await
+            };
+            let params = match earlier.filter(|earlier| earlier.files.is_some()) {
+                Some(job) => Params::from_json(&job.draft.program.params)?,
+                None => planner.params,
+            };
+            match with(TidewaterPlanner { params, ..planner }).await {
+                // Without the encoding that is stated now, the files cannot be read as the earlier job's were.
+                Err(error) if is_malformed(&error) && params != planner.params && !input.has_pipes() => {
+                    with(planner).await
+                }
+                outcome => outcome,
+            }
+        };
+        let has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
+        let is_of_same_files =
+            |refusal: &anyhow::Error| refusal.is::<CannotKeepAgain>() || refusal.is::<MayBeMisread>();
+        let warn_of_namesake = || {
+            eprintln!(
+                "warning: a job called {name} has other reads or options, so this is a second of that name."
+            )
+        };
+        let rows = &expand_cells(sheet, cells)?[..];
+        let (keys, sorted) = keys_of(rows);
+        let (key, earlier) = choose_key(&client, &keys).await?;
+
+        // Releases before 0.7.0 made the keys of a list's own name, which another study may have too. Those only find, and never open.
+        let mut list_keys = Vec::new();
         if rows != cells {
             // A cell may have had the sheet's whole folder in it.
             for written in [cells.iter().map(|cell| as_written(sheet, cell)).collect(), cells.to_vec()] {
-                let keys = keys_of(&written).0;
-                if choose_key(&client, &keys).await?.1.is_some_and(|earlier| may_have_read(&earlier, input)) {
-                    (rows, list_keys) = (cells, Some(keys));
-                    break;
-                }
+                let sorted = keys_of(cells).1;
+                list_keys.extend(keys_of(&written).0.into_iter().zip([
+                    cells.to_vec(),
+                    sorted.clone(),
+                    sorted,
+                ]));
             }
         }
-        let (keys, sorted) = keys_of(rows);
-        let keys = list_keys.unwrap_or(keys);
-        let (key, earlier) = choose_key(&client, &keys).await?;
-        let as_before = match earlier.filter(|earlier| earlier.files.is_some()) {
-            Some(job) => {
-                TidewaterPlanner { params: Params::from_json(&job.draft.program.params)?, ..planner }
-            }
-            None => planner,
-        };
-        let upload = async |key: &String, planner| {
-            let identity = Identity { key: key.clone(), name: Some(name.into()), resume: RESUME.into() };
-            let files = &expand_cells(sheet, if *key == keys[0] { rows } else { &sorted })?;
-            Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity)).await
-        };
-        let outcome = match upload(key, as_before).await {
-            // Without the encoding that is stated now, the files cannot be read as the earlier job's were.
-            Err(error)
-                if is_malformed(&error) && as_before.params != planner.params && !input.has_pipes() =>
+        let (mut tried, mut has_namesake) = (BTreeSet::new(), false);
+        for (list_key, cells) in list_keys.iter().filter(|(key, _)| tried.insert(key)) {
+            let Some(found) = client.known_key_use(list_key).await? else { continue };
+            let (id, is_job) = (found.id, found.files.is_some());
+            // Only contents outweigh a key of the sample's own files.
+            if earlier.is_some() && !(is_job && has_contents)
+                || !may_have_read(&client, &found, input).await?
             {
-                upload(key, planner).await
+                continue;
             }
-            outcome => outcome,
-        };
-        let refusal = match outcome {
+            let refusal = match upload(list_key, cells, Some(found)).await {
+                Err(refusal) if is_conflict(&refusal) => refusal,
+                outcome => return outcome,
+            };
+            if is_of_same_files(&refusal) || input.has_pipes() || is_job && !has_contents {
+                return Err(refusal.context(KeyInUse::by(&client, id).await?));
+            }
+            has_namesake |= is_job;
+        }
+        if has_namesake && earlier.is_none() {
+            warn_of_namesake();
+        }
+
+        let refusal = match upload(key, if *key == keys[0] { rows } else { &sorted }, earlier).await {
             Err(refusal) if is_conflict(&refusal) => refusal,
             outcome => return outcome,
         };
         // Another study may have taken the key while this sample was being sent.
         let Some(KeyUse { id, .. }) = client.key_use(key).await? else { return Err(refusal) };
-        let may_be_namesake = *key == keys[2] && !refusal.is::<CannotKeepAgain>();
-        if !may_be_namesake || input.has_pipes() || matches!(input, InputSource::Bucket(_)) {
+        if *key != keys[2] || is_of_same_files(&refusal) || !has_contents {
             return Err(refusal.context(KeyInUse::by(&client, id).await?));
         }
-        eprintln!(
-            "warning: a job called {name} has other reads or options, so this is a second of that name."
-        );
-        upload(&keys[1], planner).await
+        warn_of_namesake();
+        upload(&keys[1], &sorted, None).await
     }
 }
 
@@ -264,11 +298,16 @@ fn as_written(sheet: &Path, cell: &Path) -> PathBuf {
     list.map_or(cell.into(), |list| format!("@{}", list.display()).into())
 }
 
-/// Two studies may call their samples and lists alike. Local files of other sizes show that the job is the other's.
-fn may_have_read(earlier: &KeyUse, input: &InputSource) -> bool {
-    let Some(files) = &earlier.files else { return true };
+/// Two studies may call their samples and lists alike. Other URLs, or local files of other sizes, show that the job is the other's.
+async fn may_have_read(client: &Client, earlier: &KeyUse, input: &InputSource) -> Result<bool, Error> {
+    let Some(files) = &earlier.files else { return Ok(true) };
+    if let InputSource::Bucket(urls) = input {
+        let ours =
+            BTreeSet::from_iter(client.measure(urls).await?.files.iter().map(|file| shown_name(&file.url)));
+        return Ok(ours == files.iter().map(|file| shown_name(&file.name)).collect());
+    }
     let sizes = BTreeSet::from_iter(files.iter().map(|file| file.bytes));
-    input.local_files().iter().all(|file| file.bytes.is_none_or(|bytes| sizes.contains(&bytes)))
+    Ok(input.local_files().iter().all(|file| file.bytes.is_none_or(|bytes| sizes.contains(&bytes))))
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

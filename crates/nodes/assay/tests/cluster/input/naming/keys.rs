@@ -160,6 +160,8 @@ fn equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise() {
     let old = scene.run("assay job open --key old --sources 1 --keep-input");
     take_up_as_0_5_0(&scene.cluster, &old);
     scene.run(&format!("assay job add {old} --source 0 noted.fa && assay job close {old}"));
+    // Today's reader has cut this one, so the file gives its parts.
+    assert_eq!(scene.run("assay job submit --key old noted.fa"), old);
 
     let dataset = format!("dataset:{}", scene.cluster.wait(old.parse().unwrap()).unwrap().dataset.unwrap());
     let joined = scene.keep(&format!("--key joined {dataset} a.fq"));

@@ -85,11 +85,14 @@ fn a_copy_that_is_packed_otherwise_is_refused_whatever_it_is_called() {
         "mkdir blocks; bgzip < a.fq > blocks/a.fq.gz; gzip -k a.fq; cp a.fq.gz a.fq.GZ; cp a.fq.gz other",
     );
     scene.run("zstd < a.fq > a.fq.zstd; gzip < b.fq > b.packed");
+    scene.run("gzip -1 < a.fq > fast.fq.gz; cp a.fq z.fq; gzip z.fq");
     for twice in [
         "a.fq a.fq.GZ",
         "a.fq.gz a.fq.zstd",
         "a.fq.gz blocks/a.fq.gz",
         "a.fq b.packed other",
+        "a.fq.gz fast.fq.gz",
+        "a.fq.gz z.fq.gz",
         "s3://lab/a.fq s3://lab/a.fq.GZ",
         "s3://lab/a.fq.gz s3://lab/a.fq.zstd",
     ] {
@@ -98,15 +101,40 @@ fn a_copy_that_is_packed_otherwise_is_refused_whatever_it_is_called() {
     scene.run(
         "for i in {1..100000}; do echo '>r'; done > long.fa; (cat long.fa; echo ACGT) | gzip > longer.fa.gz",
     );
+    scene.run("cp a.fq.gz equal.fq.gz");
+    assert!(scene.run("assay job submit a.fq.gz equal.fq.gz 2>&1").contains("and each is counted"));
     scene.reference("long.fa longer.fa.gz a.fq b.packed");
 }
 
-/// Expected to fail: journal/bugs/sheet-pipe-repeats-file.md.
+#[test]
+fn a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
+    let scene = Scene::new(1);
+    scene.run("gzip c.fq");
+    for (rows, pipes, new_jobs) in [
+        ("ann,a.fq\\nbo,/dev/fd/7", "7< <(cat a.fq)", 1),
+        ("cy,/dev/fd/7\\ndi,c.fq.gz", "--no-checksums 7< <(cat c.fq.gz)", 0),
+        ("ed,/dev/fd/7\\nflo,/dev/fd/8", "7< <(cat b.fq) 8< <(cat b.fq)", 1),
+    ] {
+        let submit =
+            format!("printf 'sample,file\\n{rows}' > s.csv; assay job submit --samples s.csv {pipes}");
+        let before = scene.job_count();
+        let said = scene.bash(&submit).succeed().expect_err(rows).to_string();
+        assert!(said.contains("is given more than once"), "{said}");
+        assert_eq!(scene.job_count(), before + new_jobs);
+        scene.run(&format!("{submit} --allow-repeats"));
+    }
+    scene.write("s.csv", "sample,file\ngus,a.fq\nhal,/dev/stdin\n");
+    let submit = "cat b.fq | assay job submit --samples s.csv";
+    assert_eq!(scene.run(submit), scene.run(submit));
+}
+
+/// Expected to fail: journal/bugs/sheet-pipe-repeats-url.md.
 #[test]
 #[should_panic(expected = "both samples have jobs")]
-fn known_bug_a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
+fn known_bug_a_sample_cannot_be_a_pipe_that_brings_the_url_of_another() {
     let scene = Scene::new(1);
-    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,/dev/stdin\n");
+    scene.write("sheet.csv", "sample,file\nann,s3://lab/a.fq\nbo,/dev/stdin\n");
     let submitted = scene.bash("cat a.fq | assay job submit --samples sheet.csv").succeed();
-    assert!(submitted.is_err() && scene.job_count() == 1, "both samples have jobs");
+    assert!(scene.job_count() < 2, "both samples have jobs");
+    assert!(submitted.unwrap_err().to_string().contains("is given more than once"));
 }
