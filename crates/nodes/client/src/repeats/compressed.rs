@@ -11,10 +11,13 @@ use super::ADVICE;
 /// that they share, so the rest is seldom read.
 const COMPARED_BYTES: [u64; 3] = [64 << 10, 16 << 20, u64::MAX];
 
+/// A compressed file's size, and the hash of its first bytes.
+type Made = (Option<u64>, blake3::Hash);
+
 struct Packed<'a> {
     file: &'a InputFile,
     /// Its compressor, by its contents and by its name, and what that has made of it.
-    packing: (Option<&'static str>, &'a OsStr, Option<(Option<u64>, blake3::Hash)>),
+    packing: (Option<&'static str>, &'a OsStr, Option<Made>),
 }
 
 impl<'a> Packed<'a> {
