@@ -95,7 +95,7 @@
 | K60 | Notaries took each other for silent 16,000 times. | No bug | Each had one busy core, and suspicion loses nothing. |
 | K61 | Handshakes starved the coordinators, or took all of 128 files. | No bug | [The lab's doing](large-fleets.md#a-surge): 320 notaries on one machine, and a limit that no deployed coordinator has. |
 | K61 | A surge of newcomers slows a job. | Open | It has no test, since only a benchmark shows it. [Three mends](large-fleets.md#the-surge-again) took it from 2.5 times to 1.5. The rest is untraced, and costs only speed. |
-| K62 | Second rounds of tallies have no grant. | Fixed | [How](bugs/claim-is-not-there.md). Test: [`a_part_is_granted_room_for_both_rounds_of_its_tallies`](../crates/core/ledger/tests/storage/disks.rs). |
+| K62 | Second rounds of tallies have no grant. | Open | [Why](bugs/claim-is-not-there.md). Test: [`a_part_is_granted_room_for_both_rounds_of_its_tallies`](../crates/core/ledger/tests/storage/disks.rs). |
 | K62 | Blocks over 4 KiB are not counted. | Open | [Why](bugs/claim-is-not-there.md). Test: [`a_claim_for_small_files_fits_a_disk_with_blocks_of_64_kib`](../crates/core/ledger/tests/storage/disks.rs). |
 | K63 | Two entries on imports still say "open". | Fixed | [Both](bugs/pairs-wait-for-own-connection.md) [bugs](bugs/slow-imports-keep-others-waiting.md) were mended, and their entries now say so. Tests: [`an_import_of_pairs_does_not_wait_for_its_own_connection`](../crates/nodes/assay/tests/known_bugs.rs), [`two_slow_imports_do_not_keep_a_third_waiting`](../crates/nodes/notary/src/http/import/lanes.rs). |
 | K64 | Real routers, other systems, real buckets and some sizes were never tried. | No bug | It is a gap in the evidence, and it stands. No fault is known, and none of them can be tried on one Linux machine. |

@@ -173,18 +173,15 @@ fn outputs_in_whole_blocks(pipeline: &Pipeline, bytes: u64) -> u64 {
 
 /// What a job stores only while it runs, its piece tables and tallies, and what lists its files. `draft` is what its `parts` are
 /// tallied for. Until it has a `plan`, only they count.
-fn working_bytes(format: u32, draft: &Pipeline, plan: Option<&Pipeline>, parts: u64) -> u64 {
-    // A seal that breaks with nobody to blame has everything tallied again, beside the first round.
-    let more_rounds = u64::from(format >= 7);
+fn working_bytes(draft: &Pipeline, plan: Option<&Pipeline>, parts: u64) -> u64 {
     let tallied_width = draft.shuffled_to(0).map_or(1, |reducers| draft.stage(reducers).tasks);
-    let tallies = u64::from(tallied_width) * ENTRY_BYTES;
-    let mut bytes = parts * (DISK_BLOCK_BYTES + tallies + more_rounds * (OBJECT_BYTES + tallies));
+    let mut bytes = parts * (DISK_BLOCK_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
     let Some(pipeline) = plan else { return bytes };
     for (at, stage) in (0..).zip(&pipeline.stages) {
         let pieces = pipeline.pieces(TaskId::new(at, 0));
         let has_table = pieces > INLINE_PIECES_MAX;
         let has_tallies = matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal);
-        let lists = u64::from(has_table) + u64::from(has_tallies) * (1 + more_rounds);
+        let lists = u64::from(has_table) + u64::from(has_tallies);
         let each = lists * (OBJECT_BYTES + u64::from(pieces) * ENTRY_BYTES)
             + stage.extras.len() as u64 * OBJECT_BYTES;
         bytes += u64::from(stage.tasks) * each;

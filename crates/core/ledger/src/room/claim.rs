@@ -121,9 +121,8 @@ impl Ledger {
     pub(crate) fn open_outputs(&mut self, job: &mut Job, grant: Footprint) {
         // Only a job from an earlier format has stored anything yet.
         let stored = job.over_stored_stages(|stage| job.counts(stage).held_bytes);
-        let taken =
-            working_bytes(self.format(), &job.draft, Some(&job.pipeline), job.splits.parts().len() as u64)
-                .saturating_add(stored);
+        let taken = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64)
+            .saturating_add(stored);
         let tasks = job.over_stored_stages(|stage| job.pipeline.stage(stage).tasks.into());
         let share = grant.other.saturating_sub(taken) / SHARED_ONE_IN / tasks.max(1);
         let used = taken.saturating_add(share * tasks);

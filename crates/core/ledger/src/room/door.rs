@@ -30,21 +30,20 @@ impl OpenUpload {
         Some(&*self.upload.draft).filter(|_| !self.upload.has_unknown_size())
     }
 
-    pub(super) fn working_bytes(&self, format: u32) -> u64 {
-        working_bytes(format, &self.upload.draft, self.plan(), self.pieces.len() as u64)
+    pub(super) fn working_bytes(&self) -> u64 {
+        working_bytes(&self.upload.draft, self.plan(), self.pieces.len() as u64)
     }
 }
 
 impl Ledger {
     /// The demand of an upload that has stored `bytes`.
     pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
-        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes(self.format()))
+        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes())
     }
 
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
-        let working =
-            working_bytes(self.format(), &job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
+        let working = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
         Demand { is_final: true, ..self.demand(open, Some(&job.pipeline), bytes, working) }
     }
 
@@ -177,7 +176,7 @@ impl Ledger {
         }
         let grant = Footprint::new(
             dataset.bytes,
-            open.working_bytes(self.format()).min(dataset.grant.other).max(self.found_bytes(open)),
+            open.working_bytes().min(dataset.grant.other).max(self.found_bytes(open)),
         );
         self.datasets.update(DatasetId::Input(id), |dataset| {
             dataset.grant = grant;

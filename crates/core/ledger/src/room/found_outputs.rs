@@ -30,6 +30,6 @@ impl Ledger {
     pub(super) fn found_bytes(&self, open: &OpenUpload) -> u64 {
         let Some(found) = self.added.found_outputs.get(&open.upload.job) else { return 0 };
         let one_copy = found.values().copied().fold(0, u64::saturating_add) / self.stores.copies_of_results();
-        found.values().copied().fold(one_copy, u64::max).saturating_add(open.working_bytes(self.format()))
+        found.values().copied().fold(one_copy, u64::max).saturating_add(open.working_bytes())
     }
 }
