@@ -27,6 +27,11 @@ impl Authority {
         KeyPair::from_pem(pem).map(Self)
     }
 
+    /// What [`issuer_of`] says of the certificates that it issues.
+    pub fn id(&self) -> String {
+        in_hex(&own_params().key_identifier(&self.0))
+    }
+
     pub fn credentials(&self) -> Result<Credentials, rcgen::Error> {
         Ok(Credentials { certificate: own_params().self_signed(&self.0)?.pem(), key: self.0.serialize_pem() })
     }
@@ -69,15 +74,19 @@ impl Authority {
     }
 }
 
-/// The id of the key that has signed this host's certificate, if that is a grid's own authority.
-pub fn issuer_of(certificate: &str) -> Option<Vec<u8>> {
+/// The id of the key that has signed this host's certificate, if that is the authority of some grid.
+pub fn issuer_of(certificate: &str) -> Option<String> {
     let (_, pem) = parse_x509_pem(certificate.as_bytes()).ok()?;
     let certificate = pem.parse_x509().ok()?;
     certificate.issuer().iter_common_name().find(|name| name.as_str().is_ok_and(|name| name == NAME))?;
     certificate.extensions().iter().find_map(|extension| match extension.parsed_extension() {
-        ParsedExtension::AuthorityKeyIdentifier(issuer) => Some(issuer.key_identifier.as_ref()?.0.to_vec()),
+        ParsedExtension::AuthorityKeyIdentifier(issuer) => Some(in_hex(issuer.key_identifier.as_ref()?.0)),
         _ => None,
     })
+}
+
+fn in_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn own_params() -> CertificateParams {

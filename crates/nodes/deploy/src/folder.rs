@@ -26,7 +26,7 @@ use crate::{
     authority::Authority,
     draft::{self, Draft},
     host::Host,
-    install::AUTHORITIES_REPLACED,
+    install::{AUTHORITIES_REPLACED, OWN_AUTHORITY},
 };
 
 const CONFIG_DIR: &str = "/etc/assay";
@@ -305,6 +305,9 @@ fn write_grid(draft: Draft, grid: &Grid, authority: Option<&Authority>, ca: Opti
     if let Some(authority) = authority {
         let hosts: Vec<_> = grid.nodes().map(|node| (folder_of(node), node.address.ip())).collect();
         draft.write("browser.crt", &authority.certificate_limited_to(&hosts)?)?;
+        for host in BTreeSet::from_iter(grid.nodes().map(folder_of)) {
+            draft.write(&format!("{host}/{OWN_AUTHORITY}"), &format!("{}\n", authority.id()))?;
+        }
     }
     for node in &grid.coordinators {
         write_role(&draft, "coordinator", node, &grid.coordinator_config(node))?;

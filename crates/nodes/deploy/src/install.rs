@@ -19,6 +19,8 @@ const FORMATTED: &str = "formatted";
 const CHECKED: &str = "checked";
 /// Beside a host's certificate: how many authorities the grid had replaced when that was written, and the grid's key.
 pub(crate) const AUTHORITIES_REPLACED: &str = "authorities-replaced";
+/// Beside it too: the id of the grid's own authority. A certificate of any other issuer is one that the operator has brought.
+pub(crate) const OWN_AUTHORITY: &str = "own-authority";
 
 /// The arguments of `assay check-install`.
 #[derive(clap::Args)]
@@ -92,6 +94,9 @@ impl CheckInstall {
             let count = read_text(&folder.join(AUTHORITIES_REPLACED))?
                 .and_then(|text| text.trim().strip_suffix(&grid)?.parse::<u32>().ok());
             let issuer = read_text(&folder.join("tls.crt"))?.and_then(|pem| issuer_of(&pem));
+            // The operator may change to and from other issuers at will. Releases before 0.8.0 did not say which is the grid's.
+            let own = read_text(&folder.join(OWN_AUTHORITY))?;
+            let issuer = issuer.filter(|issuer| own.is_none_or(|own| own.trim() == issuer));
             anyhow::Ok((count.unwrap_or(0), issuer))
         };
         let ((ours, our_issuer), (hosts, hosts_issuer)) =

@@ -17,7 +17,7 @@ draft() { # FILE FOLDER OPTION...
     install "$@" "$name" "$folder/$name.new"
     drafts="$drafts $folder/$name.new"
 }
-for file in tls.crt tls.key authorities-replaced coordinator.toml notary.toml; do
+for file in tls.crt tls.key own-authority authorities-replaced coordinator.toml notary.toml; do
     [ ! -e $file ] || draft $file /etc/assay -m 640 -g assay
 done
 rm -rf /etc/assay/checked && install -d -m 750 -g assay /etc/assay/checked

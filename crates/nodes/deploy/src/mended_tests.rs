@@ -140,7 +140,9 @@ fn mend_after_a_new_authority(is_counted: bool) {
     }
     copy.reconfigure(false).unwrap();
     if !is_counted {
-        fs::remove_file(lost.0.join("192.0.2.1/authorities-replaced")).unwrap();
+        for name in ["authorities-replaced", "own-authority"] {
+            fs::remove_file(lost.0.join("192.0.2.1").join(name)).unwrap();
+        }
     }
     let refusal = || refusal_of_folder(&copy.0.join("192.0.2.1"), &lost.0.join("192.0.2.1"), &[]);
     let count = format!("authorities_replaced = {}", u32::from(is_counted));
@@ -155,6 +157,38 @@ fn mend_after_a_new_authority(is_counted: bool) {
     assert_eq!(refusal(), None);
 }
 
+#[test]
+fn a_host_changes_to_an_outside_authority_and_to_another_and_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let [grid, first, second] = ["grid", "first", "second"].map(|name| {
+        let operator = OperatorFolder(dir.path().join(name));
+        operator.initialize(&["192.0.2.1".parse().unwrap()], 7400, 443, &[]).unwrap();
+        operator
+    });
+    let (folder, installed) = (grid.0.join("192.0.2.1"), tempfile::tempdir().unwrap());
+    let install = || {
+        assert_eq!(refusal_of_folder(&folder, installed.path(), &[]), None);
+        for file in fs::read_dir(&folder).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), installed.path().join(file.file_name())).unwrap();
+        }
+    };
+    let bring = |outside: &OperatorFolder| {
+        fs::copy(outside.0.join("192.0.2.1/tls.crt"), folder.join("tls.crt")).unwrap();
+        install();
+    };
+    install();
+    bring(&first);
+    bring(&second);
+    fs::remove_file(folder.join("tls.crt")).unwrap();
+    grid.reconfigure(false).unwrap();
+    install();
+    grid.replace_authority().unwrap();
+    install();
+    bring(&first);
+    grid.replace("192.0.2.1", &"192.0.2.1".parse().unwrap()).unwrap();
+    install();
+}
+
 #[cfg(unix)]
 #[test]
 fn no_check_of_an_install_takes_a_failed_look_for_a_missing_file() {
@@ -162,7 +196,7 @@ fn no_check_of_an_install_takes_a_failed_look_for_a_missing_file() {
     let operator = OperatorFolder(dir.path().join("grid"));
     operator.initialize(&["192.0.2.1".parse().unwrap()], 7400, 443, &[]).unwrap();
     let folder = operator.0.join("192.0.2.1");
-    for name in ["formatted", "authorities-replaced", "notary.toml"] {
+    for name in ["formatted", "authorities-replaced", "own-authority", "notary.toml"] {
         let installed = tempfile::tempdir().unwrap();
         fs::copy(folder.join("coordinator.toml"), installed.path().join("coordinator.toml")).unwrap();
         let refusal = || refusal_of_folder(&folder, installed.path(), &["--new-grid"]);
