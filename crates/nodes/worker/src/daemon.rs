@@ -36,13 +36,14 @@ use crate::{
     memory_limit::MemoryLimit,
     new_key::{NewKey, Sharing},
     page::Page,
-    params::{RESTART_AFTER, RETRY_AFTER, SHARED_KEY_RETRY_AFTER, TICK},
+    params::{RESTART_AFTER, RETRY_AFTER, TICK},
     progress_log::ProgressLog,
     report::{self, StatusReport, WorkerState},
     sensors::Sensors,
     settings::{Changes, Settings},
     signals::StopSignals,
     update::Updater,
+    worker::Closed,
 };
 
 /// For how many ticks a daemon that starts tries to get its folder.
@@ -84,6 +85,8 @@ struct Daemon {
     /// The first request to stop begins the hand-over, and the second ends it.
     stop_requests: u32,
     blocked: Option<Blocked>,
+    /// The last worker, while its kernels may still run.
+    closed: Option<Closed>,
     new_key: NewKey,
     updater: Updater,
     progress_log: ProgressLog,
@@ -222,6 +225,7 @@ impl Daemon {
             signals: StopSignals::listen()?,
             stop_requests: 0,
             blocked: None,
+            closed: None,
             new_key: NewKey::default(),
             progress_log: ProgressLog::new(),
             reports: watch::Sender::new(report),
@@ -236,27 +240,30 @@ impl Daemon {
             let is_key_chosen = config.key.is_some();
             let may_take_new_key = !is_key_chosen && has_new_key_for.as_ref() != Some(&invitation);
             config.key = config.key.or_else(|| self.new_key.on_trial());
+            let started = Instant::now();
             let outcome = self.run_worker(config).await;
-            if let Some(sharing) = outcome.as_ref().err().and_then(|it| self.new_key.after(it, is_key_chosen))
-            {
-                match sharing {
-                    Sharing::TriesNewKey => {
-                        tracing::warn!("{}. It tries a new key", assay_protocol::KEY_IN_USE)
-                    }
-                    Sharing::Waits(why) => {
-                        self.blocked =
-                            Some(Blocked { why, invitation, until: Instant::now() + SHARED_KEY_RETRY_AFTER })
-                    }
+            self.new_key.note_run(started.elapsed());
+            let is_turned_away = outcome
+                .as_ref()
+                .is_err_and(|it| matches!(it.downcast_ref(), Some(assay_runner::JoinError::TurnedAway(_))));
+            let sharing = outcome.as_ref().err().and_then(|it| self.new_key.after(it, is_key_chosen));
+            let mut discards_key = false;
+            let goes_on = match (sharing, outcome) {
+                (Some(Sharing::TriesNewKey), _) => {
+                    tracing::warn!("{}. It tries a new key", assay_protocol::KEY_IN_USE);
+                    Ok(())
                 }
-                continue;
-            }
-            match outcome {
-                Err(error) if needs_new_key(&error) && may_take_new_key => {
+                (Some(Sharing::Waits(why)), _) => {
+                    let until = Instant::now() + self.new_key.next_pause();
+                    self.blocked = Some(Blocked { why, invitation, until });
+                    Ok(())
+                }
+                (None, Err(error)) if needs_new_key(&error) && may_take_new_key => {
                     tracing::info!("{error:#}. The worker takes a new key");
-                    self.folder.discard_key().context("cannot replace the worker's key")?;
-                    has_new_key_for = Some(invitation);
+                    (discards_key, has_new_key_for) = (true, Some(invitation));
+                    Ok(())
                 }
-                Err(error) if self.options.keep_running => {
+                (None, Err(error)) if self.options.keep_running => {
                     let is_broken = matches!(error.downcast_ref(), Some(assay_runner::JoinError::Broken(_)));
                     // The next start makes room.
                     let is_full = error
@@ -265,8 +272,21 @@ impl Daemon {
                     let pause = if is_broken || is_full { RESTART_AFTER } else { RETRY_AFTER };
                     let (why, until) = (format!("{error:#}"), Instant::now() + pause);
                     self.blocked = Some(Blocked { why, invitation, until });
+                    Ok(())
                 }
-                outcome => outcome?,
+                (None, outcome) => outcome,
+            };
+            // Only a process that exits need not wait for them.
+            if let Some(closed) = self.closed.take().filter(|_| goes_on.is_ok() && !self.is_stopping()) {
+                closed.kernels.await;
+            }
+            // No coordinator will tell it when those jobs have ended.
+            if is_turned_away && let Err(error) = self.folder.delete_job_data() {
+                tracing::warn!(%error, "cannot delete the job data");
+            }
+            goes_on?;
+            if discards_key {
+                self.folder.discard_key().context("cannot replace the worker's key")?;
             }
         }
         Ok(())
@@ -327,17 +347,7 @@ impl Daemon {
         if !self.folder.has_gone() {
             self.settle_data_count();
         }
-        if !self.is_stopping() && (outcome.is_ok() || self.options.keep_running) {
-            closed.kernels.await;
-        }
-        // No coordinator will tell it when those jobs have ended.
-        if outcome
-            .as_ref()
-            .is_err_and(|it| matches!(it.downcast_ref(), Some(assay_runner::JoinError::TurnedAway(_))))
-            && let Err(error) = self.folder.delete_job_data()
-        {
-            tracing::warn!(%error, "cannot delete the job data");
-        }
+        self.closed = Some(closed);
         outcome
     }
 

@@ -10,7 +10,9 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(3600);
 /// The same, while another PC has its key and it can get no other. Its owner may be moving from that PC to this one.
 pub(crate) const SHARED_KEY_RETRY_AFTER: Duration = Duration::from_secs(300);
-/// The same, after a part of it has panicked.
+/// Each such try ends the other PC's tasks, so that pause doubles, up to this.
+pub(crate) const SHARED_KEY_RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
+/// The same as [`RETRY_AFTER`], after a part of it has panicked.
 pub(crate) const RESTART_AFTER: Duration = Duration::from_secs(10);
 /// A daemon answers once its self-test is done, which can take this long on a PC that is logging in.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
