@@ -16,7 +16,7 @@ mod grid;
 mod host;
 mod host_settings;
 mod install;
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod mended_tests;
 mod restore;
 mod status;
