@@ -51,7 +51,14 @@ async fn a_start_reads_no_large_job_that_is_as_it_was_and_damage_found_later_is_
     cluster.corrupt(0, rotten);
     start(&mut cluster).await;
     assert_eq!(cluster.holders(rotten), [1], "it has been read");
-    cluster.node(0).load(rotten).await.unwrap();
+    // A read that is slow, as the first is with so large a pack to index, takes the other's copy and never sees its own.
+    let is_unnoticed = || cluster.node(0).file(rotten).is_some() && cluster.holders(rotten) == [1];
+    let reading = async {
+        while is_unnoticed() {
+            cluster.node(0).load(rotten).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), reading).await.expect("no read finds the damage");
     until(|| cluster.holders(rotten) == [0, 1]).await;
 }
 
