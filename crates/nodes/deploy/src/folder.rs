@@ -135,7 +135,8 @@ impl OperatorFolder {
 
     /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
     pub fn add(&self, hosts: &[Host], notaries_only: bool) -> Result<Grid> {
-        let mut grid = self.read_grid(false)?;
+        // A retired site may come back, with the link that `grid.toml` still gives it.
+        let mut grid = self.read_edited(false)?;
         check_site_names(&grid, hosts)?;
         let nodes = |role: &str, others: &[Node]| -> Vec<Node> {
             let number = |node: &Node| node.name.rsplit('-').next()?.parse::<usize>().ok();
@@ -149,6 +150,7 @@ impl OperatorFolder {
         };
         let coordinators = if notaries_only { Vec::new() } else { nodes("coordinator", &grid.coordinators) };
         grid.add(coordinators, nodes("notary", &grid.notaries))?;
+        drop_retired_links(&mut grid);
         self.save(&grid).map(|()| grid)
     }
 
@@ -229,16 +231,17 @@ impl OperatorFolder {
         Ok(Authority::from_key(&self.read("ca.key")?)?)
     }
 
-    /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
     fn read_grid(&self, forget_store: bool) -> Result<Grid> {
-        let mut grid = self
-            .parse("grid.toml")?
-            .edited_from(&self.parse(APPLIED)?, forget_store)
-            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
-        // A new link of an unknown site has been refused, so such a one is of a site that has been retired.
-        let sites = BTreeSet::from_iter(grid.sites().into_keys().cloned());
-        grid.site_link_mbit.retain(|site, _| sites.contains(site));
+        let mut grid = self.read_edited(forget_store)?;
+        drop_retired_links(&mut grid);
         Ok(grid)
+    }
+
+    /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
+    fn read_edited(&self, forget_store: bool) -> Result<Grid> {
+        self.parse("grid.toml")?
+            .edited_from(&self.parse(APPLIED)?, forget_store)
+            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))
     }
 
     fn parse(&self, name: &str) -> Result<Grid> {
@@ -268,6 +271,12 @@ impl OperatorFolder {
             format!("cannot read {}; name the folder that `assay init` wrote", path.display())
         })
     }
+}
+
+/// A new link of an unknown site has been refused, so such a one is of a site that has been retired.
+fn drop_retired_links(grid: &mut Grid) {
+    let sites = BTreeSet::from_iter(grid.sites().into_keys().cloned());
+    grid.site_link_mbit.retain(|site, _| sites.contains(site));
 }
 
 fn new_authority(draft: &Draft) -> Result<Authority> {
@@ -566,6 +575,18 @@ mod tests {
         grid.notaries.pop();
         folder.save(&grid).unwrap();
         assert!(folder.replace("192.0.2.2", &hosts("192.0.2.4")[0]).unwrap().site_link_mbit.is_empty());
+    }
+
+    #[test]
+    fn a_retired_site_that_is_added_again_keeps_the_link_that_the_settings_show() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let three = hosts("192.0.2.1@paris 192.0.2.2@paris 192.0.2.3@lyon");
+        let mut grid = folder.initialize(&three, 7400, 443, &[("lyon".into(), 100.0)]).unwrap();
+        grid.notaries.pop();
+        folder.save(&grid).unwrap();
+        folder.add(&hosts("192.0.2.4@lyon"), true).unwrap();
+        assert!(folder.read("192.0.2.4/notary.toml").unwrap().contains("link_mbit = 100"));
     }
 
     #[test]

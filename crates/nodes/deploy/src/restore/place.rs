@@ -131,10 +131,15 @@ impl NodeFolder {
     pub fn replace(&self) -> io::Result<Vec<PathBuf>> {
         let mut kept = Vec::new();
         for (name, place) in &self.elsewhere {
-            let is_ours = |entry: &OsStr| !is_foreign(&Path::new(name).join(entry));
-            kept.extend(place.replace(&self.owner, is_ours)?);
+            // A link among a store's own files is set aside like any of them, or the saved one could not take its name.
+            let moves = |entry: &OsStr| {
+                let path = place.dir.join(entry);
+                !is_foreign(&Path::new(name).join(entry))
+                    && (*name == STORE && path.is_symlink() || !is_elsewhere(&path))
+            };
+            kept.extend(place.replace(&self.owner, moves)?);
         }
-        kept.extend(self.main.replace(&self.owner, |_| true)?);
+        kept.extend(self.main.replace(&self.owner, |entry| !is_elsewhere(&self.dir().join(entry)))?);
         Ok(kept)
     }
 
@@ -151,13 +156,13 @@ impl Place {
         Ok(Self { draft: draft.with_context(|| format!("cannot write to {}", dir.display()))?, dir })
     }
 
-    fn replace(&self, owner: &fs::Metadata, is_ours: impl Fn(&OsStr) -> bool) -> io::Result<Option<PathBuf>> {
+    fn replace(&self, owner: &fs::Metadata, moves: impl Fn(&OsStr) -> bool) -> io::Result<Option<PathBuf>> {
         let kept = tempfile::Builder::new().prefix(KEPT_PREFIX).tempdir_in(&self.dir)?.keep();
         give(&kept, owner)?;
         for (from, to) in [(self.dir.as_path(), &kept), (self.draft.path(), &self.dir)] {
             for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
                 let name = entry.file_name();
-                if is_ours(&name) && !stays(&name) && !is_elsewhere(&self.dir.join(&name)) {
+                if !stays(&name) && moves(&name) {
                     fs::rename(entry.path(), to.join(name))?;
                 }
             }
@@ -237,4 +242,24 @@ fn is_elsewhere(path: &Path) -> bool {
     // Devices' numbers do not show a bind mount. A rename does, even of a name that does not exist.
     let probe = fs::rename(path.join(NO_FILE), path.with_file_name(NO_FILE));
     path.is_symlink() || probe.is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
+}
+
+#[cfg(unix)]
+#[test]
+fn a_jobs_folder_that_is_a_link_in_a_linked_store_is_replaced() {
+    let top = tempfile::tempdir().unwrap();
+    let [node, disk, other] = ["node", "disk", "other"].map(|name| top.path().join(name));
+    [&node, &disk, &other].into_iter().try_for_each(fs::create_dir).unwrap();
+    let job = assay_dataflow::JobId(7).to_string();
+    fs::write(other.join("part"), "old").unwrap();
+    std::os::unix::fs::symlink(&disk, node.join(STORE)).unwrap();
+    std::os::unix::fs::symlink(&other, disk.join(&job)).unwrap();
+
+    let folder = NodeFolder::lock(&node, |_| Ok(None)).unwrap();
+    let part = Path::new(STORE).join(&job).join("part");
+    let draft = folder.draft_of(&part).unwrap();
+    fs::create_dir(draft.parent().unwrap()).and_then(|()| fs::write(&draft, "saved")).unwrap();
+    folder.replace().unwrap();
+    assert_eq!(fs::read_to_string(node.join(part)).unwrap(), "saved");
+    assert_eq!(fs::read_to_string(other.join("part")).unwrap(), "old");
 }
