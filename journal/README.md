@@ -90,6 +90,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
+| [notary-runs-without-room](notary-runs-without-room.md) | Asking a notary for less when it has no room to run a task. |
 | [crowding](crowding.md) | Failing a job whose files fit too few disks, on the word of those disks. |
 | [eviction](eviction.md) | One order of jobs, in which a write that lacks room evicts later jobs, in place of six states and two timers. |
 | [passes](passes.md) | Running a shuffle that is larger than all the disks, and a model of the lines that failed on real machines. |

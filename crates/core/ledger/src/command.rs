@@ -237,6 +237,8 @@ pub enum Command {
         /// Recorded as the time of the job's failure, should it come to that.
         at: UnixTime,
     },
+    /// From format 7: no notary has room to run a task whose output is too long, so its seal is to be checked after all.
+    WaiveLength(JobId, TaskId),
 }
 
 impl Command {

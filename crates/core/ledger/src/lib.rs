@@ -163,6 +163,10 @@ impl Ledger {
             Command::FoundOutputs { upload, notary, bytes } => self.note_found_outputs(upload, notary, bytes),
             Command::Filled { notary, left_bytes, grants } => self.note_filled(notary, left_bytes, grants),
             Command::Unsaved { job, bytes, at } => self.note_unsaved(job, bytes, at, changes),
+            Command::WaiveLength(..) if self.format() < 7 => Outcome::Stale,
+            Command::WaiveLength(job, task) => {
+                self.on_task(job, task, changes, |work| work.waive_length(task))
+            }
             Command::Wait(waiter) => self.wait(*waiter),
             Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
             Command::Unrunnable(jobs) => {

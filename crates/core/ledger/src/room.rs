@@ -10,6 +10,8 @@
 //! So a job that keeps within its claim waits for room only then, or if one output is larger than a notary's scratch. While any job
 //! waits, another is running or fails, and no new one comes, so the wait ends. The exception is an outage: stores that have shrunk
 //! since a job was acknowledged fail nobody.
+//!
+//! A notary's own run of a task has no grant. One that settles a lie waits for room for what it reads.
 
 mod claim;
 mod crowding;

@@ -98,6 +98,8 @@ pub enum ProposalId {
     Fail(JobId),
     /// More room in the store for a job.
     Grow(JobId),
+    /// The check of a seal whose outputs are too long.
+    WaiveLength(JobId, TaskId),
     /// The note that nobody can run the jobs whose room others wait for.
     Unrunnable,
     /// The note of the shuffles' passes, for the next leader.

@@ -9,7 +9,7 @@
 //! | What is done again | [`redo`] | [`retry`] |
 //!
 //! All three rest on what a task [`needs`], on its [`estimate`]s, and on how far a worker is believed ([`claims`], [`sybils`],
-//! [`outsized`], [`caps`]). What proves an output is in [`audits`] and [`seals`].
+//! [`outsized`], [`caps`]). What proves an output is in [`audits`], [`seals`] and [`verdicts`].
 
 pub(crate) mod admit;
 pub(crate) mod audits;
@@ -36,3 +36,4 @@ pub(crate) mod sybils;
 mod tests;
 pub(crate) mod tiny;
 pub(crate) mod turns;
+pub(crate) mod verdicts;

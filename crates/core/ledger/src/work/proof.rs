@@ -50,6 +50,12 @@ impl Job {
             && (self.pipeline.is_sealed_against_input(id.stage) || self.inputs_proven(id))
     }
 
+    /// Whether only its length keeps an output from a seal that is sound at any length. A user's may rely on its limit.
+    pub fn may_waive_length(&self, id: TaskId) -> bool {
+        let task = self.task(id);
+        task.is_oversized && task.seal == SealState::Broken && !self.pipeline.has_user_seals()
+    }
+
     /// Whether every file of the result is proven and stored, going by the stages' figures.
     pub fn is_complete(&self) -> bool {
         let mut stages = self.pipeline.stages.iter().zip(&self.stages);
@@ -127,6 +133,15 @@ impl Work<'_> {
         } else {
             self.break_seal(id, true);
         }
+        Outcome::Done
+    }
+
+    /// Takes back a finding that an output is too long. That proves nothing: the seal still has to hold.
+    pub fn waive_length(&mut self, id: TaskId) -> Outcome {
+        if !self.job.may_waive_length(id) {
+            return Outcome::Stale;
+        }
+        self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Unchecked, false));
         Outcome::Done
     }
 

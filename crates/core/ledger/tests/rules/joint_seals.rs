@@ -185,6 +185,20 @@ fn outputs_that_are_too_long_are_read_only_once_notaries_have_made_them_all() {
 }
 
 #[test]
+fn outputs_whose_length_is_waived_must_still_pass_their_seal() {
+    for holds in [true, false] {
+        let mut grid = grid(TRUTH, [TRUTH; 2], [TRUTH, if holds { TRUTH } else { LIE }]);
+        let waiver = Command::WaiveLength(grid.job().id, REDUCER);
+        grid.find(REDUCER, Finding::Oversized { root: grid.job().sealed_root(REDUCER).unwrap() });
+        assert_eq!(grid.apply(waiver.clone()), Outcome::Done);
+        assert!(!grid.finalizes());
+        grid.seal_jointly(holds);
+        assert_eq!(grid.apply(waiver), Outcome::Stale, "a seal that has really broken stays so");
+        assert_eq!(grid.finalizes(), holds);
+    }
+}
+
+#[test]
 fn a_seal_that_breaks_with_nobody_to_blame_is_tallied_afresh_once() {
     let mut grid = grid(TRUTH, [TRUTH; 2], [TRUTH; 2]);
     grid.seal_jointly(false);

@@ -28,6 +28,7 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, 
         ProposalId::Outcome(id) => outcome_decided(state, ledger, id, outcome),
         ProposalId::Fail(_)
         | ProposalId::Grow(_)
+        | ProposalId::WaiveLength(..)
         | ProposalId::Unrunnable
         | ProposalId::Passes
         | ProposalId::Timing(_)

@@ -173,7 +173,7 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
 }
 
 fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {
-    let Some(&AttemptState { job, task, pool: SlotPool::Notary, lacks_room, .. }) =
+    let Some(&AttemptState { job, task, pool: SlotPool::Notary, lacks_room, keeps_nothing, .. }) =
         attempts::open(state, runner, id)
     else {
         return;
@@ -187,6 +187,7 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
                 note_held(state, job.id, member, runner, output.root, output.bytes);
             }
         }
+        Finding::Ran { .. } if keeps_nothing => state.discard(job, task, runner),
         Finding::Ran { answer, .. } => add_holder(state, ledger, id, answer.commitment.body.root, None),
         Finding::Sealed { root, holds: true, .. } | Finding::Persisted { root } if !lacks_room => {
             add_holder(state, ledger, id, *root, None)

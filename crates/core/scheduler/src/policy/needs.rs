@@ -15,6 +15,8 @@ use crate::{
 pub(crate) struct TaskNeeds {
     /// Somebody has to run the task.
     pub run: Option<AttemptKind>,
+    /// That run is to settle what its output is, which no worker's can.
+    pub is_verdict: bool,
     /// A notary has to read its output.
     read: Option<AttemptKind>,
     /// Somebody has to take over its output, or the result has to be published.
@@ -39,20 +41,26 @@ impl TaskNeeds {
             _ => need_to_read(job, id),
         };
         let (task, soft) = (job.task(id), state.task(job.id, id));
-        let is_for_notary = || {
-            soft.failures >= WORKER_FAILURES_MAX
-                || soft.runs_on == RunsOn::NotaryForWantOfRoom
-                || shuffle::is_among_the_last(state, job, id)
+        let is_better_on_a_notary = || {
+            shuffle::is_among_the_last(state, job, id)
                 || shuffle::is_too_large_for_a_home(state, job, id)
                 || seals::follows_a_notarys_run(state, job, id)
                 || seals::reads_from_a_suspect(state, job, id)
+        };
+        // A worker's run is checked like any other. So once a notary has had no room, only the workers' own failures send the task
+        // there again, and those are counted afresh each time (`step::eviction`).
+        let is_for_notary = || {
+            soft.failures >= WORKER_FAILURES_MAX
+                || soft.runs_on == RunsOn::NotaryForWantOfRoom
+                || soft.runs_without_room == 0 && is_better_on_a_notary()
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         let is_unreadable = read.is_some() && seals::keeps_failing(state, job, id)
             || seals::is_unreadable_member(state, job, id)
             || seals::has_failing_member(state, job, id);
         let read = read.filter(|_| !is_unreadable);
-        let run = if needs_adjudication(job, id) || is_unreadable && !task.adjudicated {
+        let is_verdict = needs_adjudication(job, id) || is_unreadable && !task.adjudicated;
+        let run = if is_verdict {
             Some(AttemptKind::Adjudicate)
         } else if task.status != OutputStatus::Current {
             Some(by_worker(AttemptKind::Produce))
@@ -68,7 +76,7 @@ impl TaskNeeds {
         } else {
             needs_handing_over(state, job, id).then_some(AttemptKind::Copy)
         };
-        Self { run, read, other }
+        Self { run, is_verdict, read, other }
     }
 
     pub fn kinds(self) -> impl Iterator<Item = AttemptKind> {

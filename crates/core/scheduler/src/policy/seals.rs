@@ -9,7 +9,7 @@ use assay_protocol::AttemptKind;
 
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX},
-    state::{RunnerState, State},
+    state::{RunnerState, SlotPool, State},
 };
 
 /// Whether a notary should check the task's seal.
@@ -85,6 +85,13 @@ pub(crate) fn reads_from_a_suspect(state: &State, job: &Job, id: TaskId) -> bool
         let table = state.task(job.id, sealer);
         table.is_held && !table.wants_copy && state.holders(job, sealer).all(is_suspect)
     })
+}
+
+/// The sealer of a member that [`reads_from_a_suspect`], if a worker is here that could make it again.
+pub(crate) fn sealer_to_copy(state: &State, job: &Job, member: TaskId) -> Option<TaskId> {
+    let sealer = job.pipeline.joint_sealer(member).filter(|_| reads_from_a_suspect(state, job, member))?;
+    let mut workers = state.fleet.ranked(job.id, SlotPool::of(job, sealer, AttemptKind::Restore));
+    workers.any(|worker| state.holders(job, sealer).all(|it| it.id() != worker.id())).then_some(sealer)
 }
 
 /// Whether notaries keep failing to read for this task. A false output may be the very reason, so they run whatever they were to

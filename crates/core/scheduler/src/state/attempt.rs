@@ -51,6 +51,8 @@ pub(crate) struct AttemptState {
     pub is_late: bool,
     /// Its notary has said that it lacks room. If it succeeds all the same, the notary keeps no copy of the output.
     pub lacks_room: bool,
+    /// Its notary is to find the output's root, and keep none of its pieces (`policy::verdicts`).
+    pub keeps_nothing: bool,
     /// Its outcome is on its way into the log.
     pub is_reported: bool,
     /// The fuel that its runner says it has used.

@@ -51,6 +51,8 @@ pub(crate) struct JobState {
     pub has_lacked_notary_room: bool,
     /// The notaries for which a task's output or module has turned out too large.
     pub too_large_for: BTreeSet<(TaskId, NodeId)>,
+    /// The outputs that a seal reads however long they are, since no notary has room to run their task (`policy::verdicts`).
+    pub waived_lengths: BTreeMap<TaskId, Root>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
     pub overdue_accounts: BTreeSet<AccountId>,
     /// When each account last said that the notaries were unavailable.
@@ -200,6 +202,8 @@ pub(crate) struct TaskState {
     pub retries: u8,
     /// A notary has had no room for it, and none to come.
     pub has_outgrown_a_notary: bool,
+    /// How often that was for the notary's own run of it, and not only for a read of its output.
+    pub runs_without_room: u8,
     pub retry_at: Duration,
     /// Until when a drawn auditor that is between coordinators is waited for.
     pub auditor_due: Option<Duration>,
@@ -276,6 +280,7 @@ impl JobState {
             uploads_in_the_way_bytes: None,
             has_lacked_notary_room: false,
             too_large_for: BTreeSet::new(),
+            waived_lengths: BTreeMap::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,

@@ -14,9 +14,8 @@ use crate::{
     policy::{
         claims, estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
-        passes,
         placement::{self, Placement, Share},
-        seals, shares, sources,
+        seals, shares, sources, verdicts,
     },
     standstill,
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
@@ -106,7 +105,9 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
     debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.can_run(&job.pipeline)));
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
+    let keeps_nothing = verdicts::keeps_nothing(state, job, task, kind);
     begin(state, job, task, kind, to, attempt);
+    state.attempts.entry(attempt).and_modify(|attempt| attempt.keeps_nothing = keeps_nothing);
     let logged = job.task(task);
     // An auditor or a twin must not learn the root that it is checking.
     let may_replace = kind == AttemptKind::Adjudicate
@@ -124,17 +125,17 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         pipeline: job.assigned_pipeline().clone(),
         awaits_close: !job.can_finish(task),
         sources,
-        kept: state.stage(job.id, task.stage).pass.reducers,
+        kept: if keeps_nothing { verdicts::NO_PIECES } else { state.stage(job.id, task.stage).pass.reducers },
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
-        is_adjudicated: kind == AttemptKind::Seal && job.seals_only_notaries_runs(task),
+        is_adjudicated: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task),
         granted_bytes: seals::outputs_read(job, task, kind)
             .map(|it| job.granted_bytes(it))
             .min()
             .unwrap_or(0),
         attachment_holders: sources::attachments(state, job, task, to),
-        plan: passes::mix_into(state, job, task, job.plan_id()),
+        plan: verdicts::plan_of(state, job, &state.attempts[&attempt]),
     };
     let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
         || !assignment.attachment_holders.is_empty()
@@ -178,6 +179,7 @@ pub(crate) fn begin(
         clock_start: state.now,
         is_late: false,
         lacks_room: false,
+        keeps_nothing: false,
         is_reported: false,
         fuel: None,
         spent: Default::default(),

@@ -1,12 +1,13 @@
 //! Making room on a runner's disk, as [`eviction`] decides.
 
 use assay_commitment::NodeId;
-use assay_dataflow::JobId;
-use assay_ledger::{Job, Ledger, scratch_bytes};
-use assay_protocol::{AttemptId, FailureKind, ToRunner};
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{Command, Job, Ledger, scratch_bytes};
+use assay_protocol::{AttemptId, AttemptKind, FailureKind, ToRunner};
 
 use crate::{
-    policy::{eviction, passes, retry},
+    ProposalId,
+    policy::{eviction, passes, retry, seals},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
 };
 
@@ -27,7 +28,7 @@ pub(crate) enum FullDisk {
 
 /// Makes what room can be made for an attempt that has lacked it, and says where its task goes next.
 pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) -> FullDisk {
-    let AttemptState { task, kind, pool, runner, cost, .. } = state.attempts[&id];
+    let AttemptState { task, kind, pool, runner, cost, keeps_nothing, .. } = state.attempts[&id];
     // The size of an output that may be padded is only its worker's word.
     if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
     {
@@ -61,6 +62,13 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
             soft.runs_on = RunsOn::Workers;
             soft.failures = 0;
             soft.has_outgrown_a_notary = true;
+            if kind == AttemptKind::Adjudicate {
+                soft.runs_without_room = soft.runs_without_room.saturating_add(1);
+                replace_suspect_input(state, job, task);
+            }
+            if keeps_nothing {
+                waive_length(state, job, task);
+            }
             hand_back_to_workers(state, job, runner);
             count_refusal(state, job.id, runner, cost.disk);
         }
@@ -94,6 +102,22 @@ pub(super) fn make_room_for_mappers(state: &mut State, job: &Job) {
 fn was_cleared_during(state: &State, id: AttemptId) -> bool {
     let attempt = &state.attempts[&id];
     state.fleet.get(attempt.runner).is_some_and(|runner| runner.cleared_at > attempt.started)
+}
+
+/// A member that goes back to the workers must not depend on holders who may serve only notaries.
+fn replace_suspect_input(state: &mut State, job: &Job, member: TaskId) {
+    if let Some(sealer) = seals::sealer_to_copy(state, job, member) {
+        state.task_mut(job.id, sealer).wants_copy = true;
+        state.dirty.insert((job.id, sealer));
+    }
+}
+
+/// A notary has had no room to run a task even without its output. If that was only too long, its seal can speak for it.
+fn waive_length(state: &mut State, job: &Job, task: TaskId) {
+    if let Some(root) = job.sealed_root(task).filter(|_| job.may_waive_length(task)) {
+        state.job_mut(job.id).waived_lengths.insert(task, root);
+        state.propose_once(ProposalId::WaiveLength(job.id, task), Command::WaiveLength(job.id, task));
+    }
 }
 
 /// A job's own mappers can fill a notary so that it seals no reducer, and only those seals would free them.

@@ -10,7 +10,7 @@ use super::{eviction::discard_spare_copies, presence, probation, redo};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{admit, eviction, inflow, needs, passes, sybils},
+    policy::{admit, eviction, inflow, needs, sybils, verdicts},
     state::{AttemptState, JobState, RunnerState, RunsOn, State},
     throughput::measure,
 };
@@ -70,7 +70,7 @@ fn renew(state: &mut State, job: &Job, id: AttemptId) {
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
         let capability = FetchCapability::new(
             job.assigned_pipeline(),
-            (job.id, passes::mix_into(state, job, task, job.plan_id()), task),
+            (job.id, verdicts::plan_of(state, job, &state.attempts[&id]), task),
             id,
             kind,
             runner,

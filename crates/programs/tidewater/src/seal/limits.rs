@@ -3,9 +3,9 @@
 //! Each follows from a size that no worker chooses, which travels with the tallies: for pieces and tables, the bits
 //! of the super-k-mers that a notary found in the reads; for shards, the bits of the proven table that was read.
 //!
-//! The limit for a mapper's piece is proven. The other two cannot be both proven and tight: reads can be contrived in
-//! which solid and weak k-mers alternate, so that each needs a path of its own, and the table is several times its
-//! input. So they are set above all that we have seen, and a task that exceeds one is run by a notary, which convicts
+//! The limit for a mapper's piece is proven. The other two cannot be both proven and tight: in barcoded reads, or where
+//! solid and weak k-mers alternate, many k-mers need paths of their own, and the table can be several times its
+//! input. So they are set above what ordinary reads give, and a task that exceeds one is run by a notary, which convicts
 //! its worker only if the output was false.
 
 use crate::{format::super_kmers, job::KmerJob};

@@ -4,6 +4,7 @@ mod audits;
 mod caps;
 mod disks;
 mod found_by_seeds;
+mod notary_runs;
 mod passes;
 mod placement;
 mod probation;

@@ -1,10 +1,13 @@
 //! What a failure counts for.
 
-use assay_protocol::{FailureKind, Report};
+use assay_protocol::{FailureKind, PieceRange, Report};
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::{Outage, SchedulerEvent, events, policy::retry};
+use crate::{
+    Effect, Outage, SchedulerEvent, events,
+    policy::{retry, verdicts},
+};
 
 /// An auditor that was waited for could hold up a full audit for ever, by always claiming an outage.
 #[test]
@@ -113,4 +116,34 @@ fn a_notarys_finding_that_was_overtaken_by_a_replaced_input_is_no_failure() {
     };
     assert_eq!(failures(true), 0);
     assert!(failures(false) >= crate::params::NOTARY_FAILURES_MAX);
+}
+
+/// Honest outputs of skewed reads can be too long, and the run that would show them to be honest needs more room than their seal.
+#[test]
+fn an_output_that_is_too_long_is_sealed_once_a_notary_has_had_no_room_even_to_hash_it() {
+    let mut fixture = Fixture::sealed(1);
+    fixture.state.format = fixture.ledger.format();
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    let finding = Finding::Oversized { root: fixture.root(REDUCER) };
+    fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
+    let assign = |fixture: &mut Fixture, kind| {
+        attempts::assign(&mut fixture.state, &fixture.job, REDUCER, kind, node(NOTARY));
+        let Some(Effect::Assign { assignment, .. }) = fixture.state.effects.pop() else { panic!() };
+        assignment
+    };
+    for (kept, is_waived) in [(PieceRange::ALL, false), (PieceRange::ALL, false), (verdicts::NO_PIECES, true)]
+    {
+        let run = assign(&mut fixture, AttemptKind::Adjudicate);
+        assert_eq!(run.kept, kept);
+        assert_eq!(fixture.job.has_plan(run.plan), kept == PieceRange::ALL, "whether a new leader adopts it");
+        let report =
+            Report::GaveUp { attempt: run.attempt, error: FailureKind::DiskFull.because("it is full") };
+        let event = SchedulerEvent::Report { runner: node(NOTARY), report };
+        events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+        let is_waiver =
+            |it: &Effect| matches!(it, Effect::Propose { command: Command::WaiveLength(JOB, REDUCER), .. });
+        assert_eq!(fixture.state.effects.iter().any(is_waiver), is_waived);
+    }
+    fixture.apply(Command::WaiveLength(JOB, REDUCER));
+    assert!(assign(&mut fixture, AttemptKind::Seal).is_adjudicated);
 }
