@@ -11,7 +11,7 @@
 |---|---|
 | Scratch and caches | They count as room. |
 | Garbage | The notary reads the grants, lets a whole round of collection pass, and only then measures. The ledger takes its word only if the grants are still the same, and forgets it when any room is given up. |
-| Surplus copies | A round of shedding must have passed too. If that left any, every other notary must have had all that it has room for. |
+| Surplus copies | A round of shedding must have passed too. If that left any, every other notary must have had all that it has room for. One whose free bytes would hold a copy that it was refused has not: it has just got room, or lacks something else. Without that, an independent check failed a job in 35 s by using up two disks' inodes. |
 | Another program's files, or a lost disk | The notary reports its measure first, and no job fails whose stores have shrunk. |
 | A backup | No job is crowded out while one is open. |
 
@@ -30,5 +30,5 @@ Only the last was built.
 ## Limits
 
 - A job can fail for the large files of another that has ended, if it was admitted before their size was known.
-- While a notary is silent and others hold surplus copies, the job waits.
+- While a notary is silent, or refuses copies that its free bytes would hold, and others hold surplus copies, the job waits.
 - While other jobs begin or end more often than twice a minute, no notary's word is taken, and the job waits.

@@ -130,7 +130,10 @@ impl Ledger {
         let claimed =
             uploads.chain(self.added_in_7.given_sizes.iter().filter_map(of_job)).fold(0, u64::saturating_add);
         let used = self.usage(owner).bytes;
-        if claimed > 0 && used.saturating_add(claimed).saturating_add(wanted) > limit {
+        // Inputs may grow beside a claim, so what is stored cannot be held against one that only lapsed in a pause.
+        let is_regained = self.open_upload(id).is_ok_and(|(_, open)| open.terms.result == result);
+        let counted = if is_regained { 0 } else { used };
+        if claimed > 0 && counted.saturating_add(claimed).saturating_add(wanted) > limit {
             return Err(Refusal::QuotaClaimed { used, claimed, wanted, limit });
         }
         Ok(())

@@ -56,6 +56,8 @@ pub const SERVER_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(
 pub const BUSY: &str = "this notary is busy with";
 /// How it begins if the notary has not heard from a coordinator yet.
 pub const STARTING: &str = "this notary has just started";
+/// How the refusal to confirm a part begins if no disk can read it. Such a fault may pass.
+pub const UNREAD: &str = "no notary's disk can read";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.

@@ -32,8 +32,13 @@ impl FailedReads {
 
 impl Error {
     /// What is said in place of a loss, after a search that could not read everything.
-    pub(crate) fn unread() -> Self {
+    pub fn unread() -> Self {
         Self::Unavailable("a notary's disk cannot read what may be the only good copy of a file".into())
+    }
+
+    /// Whether every notary has answered and none has a copy that it can read, though one may yet prove sound.
+    pub fn is_unread(&self) -> bool {
+        *self == Self::unread()
     }
 }
 

@@ -53,6 +53,9 @@ impl ShareHealth {
     }
 }
 
+/// More than a write takes beyond its object's bytes, in whole blocks and for a pack's record.
+const WRITE_SLACK_BYTES: u64 = 128 << 10;
+
 /// What the other notaries are told of a share. They stand in for a notary that does not have its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ShareState {
@@ -62,6 +65,21 @@ pub(crate) enum ShareState {
     Lacking,
     /// It lacks copies, and has no room for them.
     Full,
+    /// From format 7: it is [`Full`](Self::Full), though its free bytes would hold a copy that it lacks. Room has just been made, or
+    /// something else has run out, such as inodes.
+    Refusing,
+}
+
+impl ShareState {
+    /// Whether its disk takes no more copies, for whatever reason.
+    pub fn is_full(self) -> bool {
+        matches!(self, Self::Full | Self::Refusing)
+    }
+
+    /// Whether it has all of its share that its disk is large enough for.
+    pub fn is_settled(self) -> bool {
+        matches!(self, Self::Whole | Self::Full)
+    }
 }
 
 /// What the rounds of repair have found so far.
@@ -80,6 +98,10 @@ pub(crate) struct RepairState {
     pub is_unread: bool,
     /// Whether the last round ran out of room.
     pub is_full: bool,
+    /// The size of the smallest copy for which the last round had no room.
+    pub least_refused_bytes: Option<u64>,
+    /// Likewise, of the round that is under way.
+    pub least_refused_so_far: Option<u64>,
 }
 
 /// Wakes the repair loop, and counts the reports that this volume lacks something.
@@ -133,6 +155,19 @@ impl Store {
             ShareState::Whole
         } else {
             ShareState::Lacking
+        }
+    }
+
+    /// What the other notaries are told. Only here is a full disk told apart from one that is [refusing](ShareState::Refusing).
+    pub(crate) fn share_to_tell(&self) -> ShareState {
+        let (share, refused) = (self.share_state(), self.repair_state.lock().unwrap().least_refused_bytes);
+        let would_fit = |bytes: u64| {
+            self.volume.reserve().and_then(|disk| disk.room_bytes())
+                > Some(bytes.saturating_add(WRITE_SLACK_BYTES))
+        };
+        match share {
+            ShareState::Full if self.format() >= 7 && refused.is_some_and(would_fit) => ShareState::Refusing,
+            _ => share,
         }
     }
 

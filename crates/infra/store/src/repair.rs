@@ -131,6 +131,7 @@ impl Store {
         let copied = self.copy_here(missing, ledger).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
         repair_state.is_full = copied == Err(Error::Full);
+        repair_state.least_refused_bytes = repair_state.least_refused_so_far.take();
         let outcome = failure.map_or(copied, Err).and(unlisted.map_or(Ok(()), Err));
         repair_state.health.obstacle = outcome.clone().err();
         repair_state.has_caught_up |= outcome.is_ok();
@@ -162,6 +163,10 @@ impl Store {
 
     async fn restore_one(&self, key: Key, bytes: u64, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let copied = self.first_good(key, ReadScope::SkipSilent, |object| self.volume.put(key, object)).await;
+        if copied == Err(Error::Full) {
+            let least = &mut self.repair_state.lock().unwrap().least_refused_so_far;
+            *least = Some(bytes.min(least.unwrap_or(bytes)));
+        }
         // On a busy grid some job ends during every round, and the others delete what we were about to copy.
         if !matches!(copied, Err(Error::Missing(_))) || self.is_needed(key, ledger).await? {
             copied?;

@@ -211,7 +211,7 @@ async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Pi
         store.volume.repair_trigger.report();
     }
     let is_undialled = store.withdrawal() == Some(crate::Withdrawal::Undialled);
-    Postcard(Pong { disk_delay: store.disk.delay(), share: store.share_state(), is_undialled })
+    Postcard(Pong { disk_delay: store.disk.delay(), share: store.share_to_tell(), is_undialled })
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Key {

@@ -15,7 +15,6 @@ use assay_limits::Link;
 
 use crate::{
     Error, Key, Store,
-    health::ShareState,
     horizon::Horizon,
     peer::{OWN_SITE, PeerStore},
     placement::Location,
@@ -45,7 +44,7 @@ impl Store {
         let could_take = |peer: &Arc<PeerStore>| {
             is_elsewhere(peer.site)
                 && !peer.is_silent()
-                && peer.presence.share() != ShareState::Full
+                && !peer.presence.share().is_full()
                 && !self.draining.contains(&peer.id())
         };
         let could_take_here = || is_elsewhere(OWN_SITE) && !self.draining.contains(&self.me);
@@ -58,9 +57,8 @@ impl Store {
     pub(crate) fn horizon(&self) -> Horizon {
         let mut sites = BTreeMap::<usize, usize>::new();
         for peer in &self.peers {
-            let can_take = !peer.is_silent()
-                && peer.presence.share() != ShareState::Full
-                && !self.draining.contains(&peer.id());
+            let can_take =
+                !peer.is_silent() && !peer.presence.share().is_full() && !self.draining.contains(&peer.id());
             *sites.entry(peer.site).or_default() += usize::from(can_take);
         }
         // Within a site, copies go by score. One that is alone at its site may be the best outside any one other.

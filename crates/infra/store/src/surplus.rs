@@ -28,7 +28,6 @@ use tokio::{
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
     checklist::{Chore, Size},
-    health::ShareState,
     holdings::{HoldingsQuery, ListScope},
     pack::PACKED_BYTES_MAX,
     params::{SHED_EVERY, SHED_REST_MAX, SHED_REST_MIN},
@@ -79,7 +78,7 @@ impl Store {
     /// Whether every other notary has all of its share that it has room for, so that no more witnesses are to come.
     fn are_shares_settled(&self) -> bool {
         let mut in_service = self.peers.iter().filter(|peer| !peer.presence.is_written_off());
-        in_service.all(|peer| !peer.is_silent() && peer.presence.share() != ShareState::Lacking)
+        in_service.all(|peer| !peer.is_silent() && peer.presence.share().is_settled())
     }
 
     pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
@@ -315,6 +314,22 @@ mod tests {
         fn is_contested(&self) -> BoxFuture<'_, bool> {
             pending().boxed()
         }
+    }
+
+    #[tokio::test]
+    async fn a_share_is_not_settled_on_a_disk_that_refuses_what_its_free_bytes_would_hold() {
+        let (dir, key) = (tempfile::tempdir().unwrap(), SecretKey::from_bytes([0; 32]));
+        let store = Store::on_disks(dir.path(), &key, &[Peer::open(key.id(), Vec::new())]).unwrap();
+        let told = |refused_bytes| {
+            let mut state = store.repair_state.lock().unwrap();
+            (state.is_full, state.least_refused_bytes) = (true, Some(refused_bytes));
+            drop(state);
+            store.share_to_tell()
+        };
+        store.check_format().await.unwrap();
+        store.migrate(7).await.unwrap();
+        assert!(told(1).is_full() && !told(1).is_settled());
+        assert!(told(1 << 60).is_full() && told(1 << 60).is_settled());
     }
 
     #[tokio::test(start_paused = true)]

@@ -132,7 +132,7 @@ impl Store {
     /// Takes the next few jobs that are not known to be whole. The check is for those that may become so.
     async fn next_batch(&self, jobs: &mut Vec<(JobId, Needed)>) -> Vec<(JobId, Needed, Option<Check>)> {
         // What we hold for a full notary depends on the others' disks too.
-        let is_any_full = self.peers.iter().any(|peer| peer.presence.share() == ShareState::Full);
+        let is_any_full = self.peers.iter().any(|peer| peer.presence.share().is_full());
         let (mut batch, mut listings_bytes, placement) = (Vec::new(), 0, self.placement_digest());
         while batch.len() < JOBS_AT_ONCE
             && listings_bytes < LISTINGS_BYTES_AT_ONCE
@@ -384,7 +384,7 @@ impl Store {
         let is_any_away = self.peers.iter().any(|peer| peer.is_silent() && !peer.presence.is_written_off());
         let is_passed_over = |peer: &&Arc<PeerStore>| match has_caught_up {
             false => peer.is_silent() || peer.presence.share() != ShareState::Whole,
-            true => peer.presence.share() == ShareState::Full && !is_any_away,
+            true => peer.presence.share().is_full() && !is_any_away,
         };
         self.peers.iter().filter(is_passed_over).map(|peer| peer.id()).collect()
     }
@@ -398,7 +398,7 @@ impl Store {
 impl Survey {
     fn fail(&mut self, error: Error) {
         // A sector that stays bad must not keep every notary from being ready.
-        if error == Error::unread() { &mut self.unlisted } else { &mut self.failure }.get_or_insert(error);
+        if error.is_unread() { &mut self.unlisted } else { &mut self.failure }.get_or_insert(error);
     }
 
     fn unless_failed<T>(&mut self, outcome: Result<T, Error>) -> Option<T> {

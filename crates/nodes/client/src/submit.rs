@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, bail, ensure};
 use assay_api::{
     Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
-    notary::{Measured, parse_bearer},
+    notary::{Measured, UNREAD, parse_bearer},
     signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
@@ -27,6 +27,7 @@ use crate::{
     input::{ReadOptions, set_length, warn},
     keys::{input_version, older_reader::warn_of_older_datasets},
     measured_input::MeasuredInput,
+    params::RECHECK_EVERY,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats, unpacked_size,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
@@ -386,13 +387,14 @@ impl Client {
     }
 
     /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.
-    /// So only then is an outage of the coordinators waited out.
+    /// So only then is an outage of the coordinators waited out, or a disk's read error.
     async fn acknowledgement(
         &self,
         uploader: &Uploader,
         mut submission: Submission,
         through_pipes: bool,
     ) -> anyhow::Result<()> {
+        let mut has_waited = false;
         loop {
             let submit = || self.submit_if_stored(uploader, &submission);
             let acknowledged = match through_pipes {
@@ -404,6 +406,15 @@ impl Client {
                     uploader
                         .renew_acks(submission.parts.iter_mut().chain(&mut submission.attachments))
                         .await?
+                }
+                Err(Error::Refused(problem)) if through_pipes && problem.message.starts_with(UNREAD) => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        let why = problem.message;
+                        uploader
+                            .progress
+                            .suspend(|| eprintln!("Waiting, since a pipe cannot be read again: {why}."));
+                    }
+                    tokio::time::sleep(RECHECK_EVERY).await
                 }
                 Err(error @ Error::Unavailable(_)) => {
                     let unknown =

@@ -47,7 +47,12 @@ pub(crate) enum Error {
 impl Error {
     /// Converts a failure to read what was stored for `task`.
     pub fn in_output_of(self, task: TaskId) -> Self {
-        if self.is_loss() { Self::OutputsLost(vec![task]) } else { self }
+        if self.is_lost_or_unread() { Self::OutputsLost(vec![task]) } else { self }
+    }
+
+    /// Whether what can be made or sent again should be. A bad sector may stay bad, so only what cannot be replaced waits for it.
+    pub fn is_lost_or_unread(&self) -> bool {
+        self.is_loss() || matches!(self, Self::Store(error) if error.is_unread())
     }
 
     /// Whether every notary has answered, and none has a good copy.
@@ -141,5 +146,19 @@ impl From<Error> for Problem {
             | Error::Attempt(_) => Cause::Unavailable,
         };
         cause.because(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_output_that_no_disk_can_read_is_made_again_though_it_is_not_called_lost() {
+        let (task, unread) = (TaskId::new(0, 0), Error::Store(assay_store::Error::unread()));
+        assert!(!unread.is_loss());
+        assert!(matches!(unread.in_output_of(task), Error::OutputsLost(tasks) if tasks == [task]));
+        let outage = Error::Store(assay_store::Error::Unavailable("a notary is silent".into()));
+        assert!(matches!(outage.in_output_of(task), Error::Store(_)));
     }
 }

@@ -16,10 +16,12 @@ impl Notary {
     /// If the table is lost, the ledger is told, and has its task run again.
     pub async fn load_table(&self, job: JobId, root: Root) -> Result<Arc<PieceTable>, Error> {
         match self.stored_table(job, root).await {
-            Err(error) if error.is_loss() => match self.asker.ask(&Ask::TableLost { job, root }).await? {
-                Reply::TableLost(true) => Err(Error::TableLost(root)),
-                _ => Err(error),
-            },
+            Err(error) if error.is_lost_or_unread() => {
+                match self.asker.ask(&Ask::TableLost { job, root }).await? {
+                    Reply::TableLost(true) => Err(Error::TableLost(root)),
+                    _ => Err(error),
+                }
+            }
             table => table,
         }
     }
@@ -69,8 +71,10 @@ impl Notary {
         let Some(earlier) = replaces.filter(|&root| root != Root::REJECTED) else { return Ok(None) };
         match self.stored_table(job, earlier).await {
             Ok(before) => Ok(Some((earlier, table.changed_since(&before)))),
-            // It will never be back, so any piece may have changed.
-            Err(error) if error.is_loss() => Ok(Some((earlier, (0..table.0.len() as u32).collect()))),
+            // It may never be back, so any piece may have changed.
+            Err(error) if error.is_lost_or_unread() => {
+                Ok(Some((earlier, (0..table.0.len() as u32).collect())))
+            }
             Err(error) => Err(error),
         }
     }

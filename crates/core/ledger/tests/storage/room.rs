@@ -506,6 +506,20 @@ fn the_sizes_that_a_submitter_gives_together_stay_within_their_quota() {
 }
 
 #[test]
+fn an_upload_that_pauses_regains_its_claim_however_much_input_has_come_since() {
+    let mut grid = Grid::with_store();
+    grid.limit(Some(100 * MB), None);
+    assert_eq!(grid.begin(1, given(1, 40)), Outcome::Opened(JobId(1)));
+    grid.acknowledge(2, 30, 40);
+    assert!(grid.charge(1, piece(1, 30 * MB)));
+    for _ in 0..2 {
+        grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed: std::time::Duration::from_secs(60) });
+    }
+    assert!(grid.charge(1, piece(3, MB)));
+    assert!(!grid.charge(1, piece(4, 40 * MB)), "its input still counts against the quota");
+}
+
+#[test]
 fn the_estimates_for_a_submitters_own_code_share_one_quota() {
     let mut grid = Grid::with_store();
     grid.limit(Some(70 * MB), None);

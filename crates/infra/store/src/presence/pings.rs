@@ -6,7 +6,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Store,
-    health::ShareState,
     params::{PING_EVERY, SUSPECT_AFTER},
     peer::PeerStore,
     volume::Volume,
@@ -66,7 +65,7 @@ impl Store {
         if let Some(Pong { share, is_undialled, .. }) = pong {
             presence.is_undialled.store(is_undialled, Relaxed);
             let before = std::mem::replace(&mut *presence.share.lock().unwrap(), share);
-            if share == ShareState::Full && before != share {
+            if share.is_full() && !before.is_full() {
                 self.volume.repair_trigger.look_again();
             }
             if kind == PingKind::Call && *presence.pinged_us_at.lock().unwrap() < sent_at {

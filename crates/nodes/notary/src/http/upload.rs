@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
+use assay_api::{
+    Cause, Problem,
+    notary::{PART_BYTES_MAX, UNREAD},
+};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::StorageAck;
@@ -40,6 +43,10 @@ pub async fn renew_ack(
         // The store says so only when every notary has answered.
         Err(error) if error.is_loss() => {
             Err(Cause::Lost.because(format!("part {} was lost with the disks that held it", name.hash)))
+        }
+        // Only the client knows whether it could send the part again, or had better wait.
+        Err(error) if error.is_lost_or_unread() => {
+            Err(Cause::Lost.because(format!("{UNREAD} part {}", name.hash)))
         }
         confirmed => Ok(Json(confirmed?)),
     }

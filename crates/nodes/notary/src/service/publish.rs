@@ -55,7 +55,7 @@ impl Notary {
         let save_again = |name| async move {
             match self.open_stored(job, Kind::Result, name).await {
                 Ok(piece) => Ok(self.store.save(job, Kind::Result, &piece).await.map(|()| None)?),
-                Err(error) if error.is_loss() => Ok(Some(name)),
+                Err(error) if error.is_lost_or_unread() => Ok(Some(name)),
                 Err(error) => Err(error),
             }
         };

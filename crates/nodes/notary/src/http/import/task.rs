@@ -152,7 +152,7 @@ impl Task {
         let confirm = |part| notary.confirm_input(self.upload.job, part);
         let confirmations = stream::iter(record.parts.clone()).map(confirm).buffered(CONFIRMATIONS_AT_ONCE);
         let acks: Vec<_> = match confirmations.try_collect().await {
-            Err(error) if error.is_loss() => return Ok(None),
+            Err(error) if error.is_lost_or_unread() => return Ok(None),
             acks => acks?,
         };
         let warnings = record.warnings.clone().into_iter().map(Imported::Warning);
