@@ -314,6 +314,8 @@ async fn one_copy_that_fails_on_its_way_is_no_loss() {
     let (cluster, file) = (Cluster::of(3), piece(1, 3 << 20));
     let key = cluster.save_fully(Kind::Result, &file).await;
     cluster.corrupt(0, key);
+    // Or a good copy could overtake ours.
+    (1..3).for_each(|at| cluster.freeze(at));
     let chunks = cluster.node(0).read(key, file.name().bytes).await.unwrap().chunks;
     let read = futures::TryStreamExt::try_collect::<Vec<_>>(chunks).await.map(drop);
     assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
