@@ -1,11 +1,11 @@
 //! Finding a file beside its compressed copy, as `gzip -k` leaves it, before either is uploaded.
 
-use std::{collections::BTreeMap, ffi::OsStr, io::Read};
+use std::{cell::OnceCell, collections::BTreeMap, ffi::OsStr, io::Read};
 
 use anyhow::bail;
 use assay_program::{InputFile, stem_and_ending, text::InputContents};
 
-use super::ADVICE;
+use super::{ADVICE, pipes::hash_of};
 
 /// How much of each file is compared, round by round. Files that differ at all nearly always do so early, or just after a header
 /// that they share, so the rest is seldom read.
@@ -18,6 +18,7 @@ struct Packed<'a> {
     file: &'a InputFile,
     /// Its compressor, by its contents and by its name, and what that has made of it.
     packing: (Option<&'static str>, &'a OsStr, Option<Made>),
+    whole: OnceCell<Option<blake3::Hash>>,
 }
 
 impl<'a> Packed<'a> {
@@ -25,7 +26,12 @@ impl<'a> Packed<'a> {
     fn of(file: &'a InputFile) -> Self {
         let compressor = file.compressor();
         let made = compressor.map(|_| (file.bytes(), blake3::hash(&file.head(COMPARED_BYTES[0]))));
-        Self { file, packing: (compressor, stem_and_ending(&file.name).1, made) }
+        Self { file, packing: (compressor, stem_and_ending(&file.name).1, made), whole: OnceCell::new() }
+    }
+
+    /// The hash of all its bytes, if it is compressed. Joined gzips may differ only in the header of a later one.
+    fn whole(&self) -> &Option<blake3::Hash> {
+        self.whole.get_or_init(|| self.packing.0.and_then(|_| hash_of(self.file).ok()))
     }
 }
 
@@ -43,6 +49,7 @@ pub(super) fn check_copies<'a>(files: impl Iterator<Item = &'a InputFile>) -> an
 
 fn is_mixed(group: &[Packed]) -> bool {
     group.windows(2).any(|pair| pair[0].packing != pair[1].packing)
+        || group.windows(2).any(|pair| pair[0].whole() != pair[1].whole())
 }
 
 fn divide_by_contents(files: Vec<Packed>, bytes_max: u64) -> impl Iterator<Item = Vec<Packed>> {

@@ -6,24 +6,50 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_program::{CutError, InputFile};
+use assay_program::{CutError, InputFile, text::InputContents};
 use blake3::Hasher;
 
 use super::{ADVICE, is_on_disk};
 use crate::InputSource;
 
+/// A compressor makes far less than this of nothing.
+const EMPTY_BYTES_MAX: usize = 4 << 10;
+
+/// What a pipe has brought so far.
+#[derive(Default)]
+struct Brought {
+    hasher: Hasher,
+    head: Vec<u8>,
+}
+
+impl Brought {
+    fn add(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+        self.head.extend(bytes.iter().take(EMPTY_BYTES_MAX - self.head.len()));
+    }
+
+    /// Its size and hash, unless it unpacks to nothing, and so may come any number of times.
+    fn end(&self) -> Option<(u64, blake3::Hash)> {
+        let (bytes, head) = (self.hasher.count(), InputFile::in_memory("", &self.head));
+        let is_empty = bytes == 0
+            || head.bytes() == Some(bytes)
+                && InputContents::open(&head).is_ok_and(|mut it| matches!(it.reader().read(&mut [0]), Ok(0)));
+        (!is_empty).then(|| (bytes, self.hasher.finalize()))
+    }
+}
+
 /// The hash of what each pipe has brought so far, by the places of the files. By default it watches none.
 #[derive(Default)]
-pub(crate) struct PipeWatch(Vec<Option<Arc<Mutex<Hasher>>>>);
+pub(crate) struct PipeWatch(Vec<Option<Arc<Mutex<Brought>>>>);
 
 struct HashedPipe {
     pipe: Box<dyn Read + Send>,
-    hasher: Arc<Mutex<Hasher>>,
+    brought: Arc<Mutex<Brought>>,
 }
 
 impl Read for HashedPipe {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.pipe.read(into).inspect(|&bytes| _ = self.hasher.lock().unwrap().update(&into[..bytes]))
+        self.pipe.read(into).inspect(|&bytes| self.brought.lock().unwrap().add(&into[..bytes]))
     }
 }
 
@@ -31,21 +57,20 @@ impl PipeWatch {
     /// Has the pipes among `files` hashed as they are read.
     pub fn over(files: &mut [InputFile]) -> Self {
         let watch = |file: &mut InputFile| {
-            let hasher = file.bytes().is_none().then(Arc::<Mutex<Hasher>>::default)?;
-            let shared = hasher.clone();
+            let brought = file.bytes().is_none().then(Arc::<Mutex<Brought>>::default)?;
+            let shared = brought.clone();
             *file =
-                file.clone().read_through(move |pipe| Box::new(HashedPipe { pipe, hasher: shared.clone() }));
-            Some(hasher)
+                file.clone().read_through(move |pipe| Box::new(HashedPipe { pipe, brought: shared.clone() }));
+            Some(brought)
         };
         Self(files.iter_mut().map(watch).collect())
     }
 
     /// Call it once the files have been read. Only a file of exactly a pipe's size is read again.
     pub fn check(self, files: &[InputFile]) -> Result<(), CutError> {
-        let end = |hasher: &Hasher| (hasher.count(), hasher.finalize());
-        let brought: Vec<_> = self.0.iter().map(|pipe| Some(end(&pipe.as_ref()?.lock().unwrap()))).collect();
+        let brought: Vec<_> = self.0.iter().map(|pipe| pipe.as_ref()?.lock().unwrap().end()).collect();
         for (at, pipe) in brought.iter().enumerate() {
-            let &Some((bytes @ 1.., hash)) = pipe else { continue };
+            let &Some((bytes, hash)) = pipe else { continue };
             for (place, other) in files.iter().enumerate().filter(|&(place, _)| place != at) {
                 if brought[place] == *pipe || other.bytes() == Some(bytes) && hash_of(other)? == hash {
                     return Err(files[at].unreadable(repeat_of(&other.name)));
@@ -75,7 +100,7 @@ impl Read for SamplePipe {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.pipe.read(into)?;
         if bytes == 0 && !into.is_empty() && !self.has_passed {
-            self.sheet.check_end(&self.name, &self.pipe.hasher.lock().unwrap())?;
+            self.sheet.check_end(&self.name, &self.pipe.brought.lock().unwrap())?;
             self.has_passed = true;
         }
         Ok(bytes)
@@ -91,14 +116,14 @@ impl SheetWatch {
     pub fn over(&self, pipe: &InputFile) -> InputFile {
         let (name, sheet) = (pipe.name.clone(), self.clone());
         pipe.clone().read_through(move |pipe| {
-            let pipe = HashedPipe { pipe, hasher: Arc::default() };
+            let pipe = HashedPipe { pipe, brought: Arc::default() };
             Box::new(SamplePipe { name: name.clone(), pipe, sheet: sheet.clone(), has_passed: false })
         })
     }
 
     /// Only a file of exactly the pipe's size is read.
-    fn check_end(&self, name: &str, brought: &Hasher) -> io::Result<()> {
-        let (bytes @ 1.., hash) = (brought.count(), brought.finalize()) else { return Ok(()) };
+    fn check_end(&self, name: &str, brought: &Brought) -> io::Result<()> {
+        let Some((bytes, hash)) = brought.end() else { return Ok(()) };
         for file in self.files.iter().filter(|file| file.bytes() == Some(bytes)) {
             if hash_of(file).map_err(io::Error::other)? == hash {
                 return Err(repeat_of(&file.name));
@@ -115,7 +140,7 @@ fn repeat_of(other: &str) -> io::Error {
     io::Error::other(format!("it has the contents of {other}, so one file is given more than once. {ADVICE}"))
 }
 
-fn hash_of(file: &InputFile) -> Result<blake3::Hash, CutError> {
+pub(super) fn hash_of(file: &InputFile) -> Result<blake3::Hash, CutError> {
     let hash = file.open().and_then(|reader| Ok(Hasher::new().update_reader(reader)?.finalize()));
     hash.map_err(|cause| file.unreadable(cause))
 }

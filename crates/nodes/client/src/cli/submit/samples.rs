@@ -298,16 +298,23 @@ fn as_written(sheet: &Path, cell: &Path) -> PathBuf {
     list.map_or(cell.into(), |list| format!("@{}", list.display()).into())
 }
 
-/// Two studies may call their samples and lists alike. Other URLs, or local files of other sizes, show that the job is the other's.
+/// Two studies may call their samples and lists alike. Other URLs or pipes, or files of other sizes, show that the job is the other's.
 async fn may_have_read(client: &Client, earlier: &KeyUse, input: &InputSource) -> Result<bool, Error> {
     let Some(files) = &earlier.files else { return Ok(true) };
-    if let InputSource::Bucket(urls) = input {
-        let ours =
-            BTreeSet::from_iter(client.measure(urls).await?.files.iter().map(|file| shown_name(&file.url)));
-        return Ok(ours == files.iter().map(|file| shown_name(&file.name)).collect());
-    }
     let sizes = BTreeSet::from_iter(files.iter().map(|file| file.bytes));
-    Ok(input.local_files().iter().all(|file| file.bytes.is_none_or(|bytes| sizes.contains(&bytes))))
+    if let InputSource::Bucket(urls) = input {
+        let ours = client.measure(urls).await?.files;
+        let names = BTreeSet::from_iter(ours.iter().map(|file| shown_name(&file.url)));
+        // A job's list has no queries, so sizes must stand for them.
+        let mut queried = ours.iter().filter(|file| file.url.contains('?')).filter_map(|file| file.bytes);
+        return Ok(names == files.iter().map(|file| shown_name(&file.name)).collect()
+            && queried.all(|bytes| sizes.contains(&bytes)));
+    }
+    let names = BTreeSet::from_iter(files.iter().map(|file| Path::new(&file.name).file_name()));
+    Ok(input.local_files().iter().all(|file| match file.bytes {
+        Some(bytes) => sizes.contains(&bytes),
+        None => file.is_streamed() || names.contains(&Path::new(&file.input_file().name).file_name()),
+    }))
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

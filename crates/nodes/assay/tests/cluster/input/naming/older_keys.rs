@@ -55,6 +55,36 @@ fn a_doubted_count_of_several_files_of_a_result_is_found_with_other_widths() {
     assert_eq!(scene.run(&format!("{submit} --mappers 2")), first);
 }
 
+/// What release 0.5.0 made of the row `SAMPLE,@lanes`.
+fn key_of_list(sample: &str) -> Hash {
+    let row = (None::<String>, sample, vec![("@lanes", None::<u64>)], (31u32, 2u64), "[None, None, None]");
+    Hash::of_value("assay sample", &row)
+}
+
+/// Whether study B gets its own job, after A's list has made one under the old key. A must still find that.
+fn gets_own_job(scene: &Scene, sample: &str, lanes: [&str; 2]) -> bool {
+    for (study, lane) in ["A", "B"].into_iter().zip(lanes) {
+        scene.run(&format!("mkdir -p {study}; echo '{lane}' > {study}/lanes"));
+        scene.write(&format!("{study}/s.csv"), &format!("sample,file\n{sample},@lanes\n"));
+    }
+    let pipes = "7< <(cat a.fq) 8< <(cat b.fq)";
+    let old = scene.run(&format!("(cd A; assay job submit --key {} @lanes) {pipes}", key_of_list(sample)));
+    let submit = |study| scene.bash(&format!("assay job submit --samples {study}/s.csv {pipes}")).succeed();
+    let before = scene.job_count();
+    assert!(submit("A").unwrap().contains(&old));
+    // The bucket ignores queries, so this gives B's URL other contents.
+    scene.run("cat b.fq >> c.fq");
+    submit("B").is_ok() && scene.job_count() == before + 1
+}
+
+#[test]
+fn the_key_of_a_list_takes_no_sample_with_another_pipe_or_size() {
+    let scene = Scene::new(1);
+    let [a, b] = ["A", "B"].map(|run| format!("{}/lab/c.fq?run={run}", scene.bucket.endpoint()));
+    let rows = [("ann", ["/dev/fd/7", "/dev/fd/8"]), ("bo", [&*a, &*b])];
+    assert_eq!(rows.map(|(sample, lanes)| gets_own_job(&scene, sample, lanes)), [true; 2]);
+}
+
 #[test]
 fn the_key_of_another_studys_list_takes_no_sample() {
     let scene = Scene::new(1);
@@ -65,9 +95,7 @@ fn the_key_of_another_studys_list_takes_no_sample() {
             scene.write(&format!("{study}/s.csv"), &format!("sample,file\n{sample},@lanes\n"));
             format!("assay job submit --samples {study}/s.csv")
         });
-        let of_0_5_0 =
-            (None::<String>, sample, vec![("@lanes", None::<u64>)], (31u32, 2u64), "[None, None, None]");
-        let key = Hash::of_value("assay sample", &of_0_5_0);
+        let key = key_of_list(sample);
         let old = format!("{sample}\t{}", scene.run(&format!("cd A; assay job submit --key {key} @lanes")));
         let new = scene.run(&b);
         assert_ne!(new, old);

@@ -107,6 +107,23 @@ fn a_copy_that_is_packed_otherwise_is_refused_whatever_it_is_called() {
 }
 
 #[test]
+fn joined_gzips_that_differ_only_in_a_late_header_are_one_file() {
+    let (scene, reads) = (Scene::new(1), Reads::new("4M", 1));
+    scene.run(&format!("gzip -1 < {:?} > lane.gz; cp a.fq z.fq", reads.file));
+    scene.run("for name in a z; do gzip -c $name.fq | cat lane.gz - > joined-$name.fq.gz; done");
+    scene.expect_refusal("joined-a.fq.gz joined-z.fq.gz", "is given more than once");
+}
+
+#[test]
+fn pipes_that_unpack_to_nothing_are_no_repeats() {
+    let scene = Scene::new(1);
+    scene.write("s.csv", "sample,file\nann,a.fq\nann,/dev/fd/7\nbo,b.fq\nbo,/dev/fd/8\n");
+    for words in ["--samples s.csv", "--no-checksums a.fq /dev/fd/7 /dev/fd/8"] {
+        scene.run(&format!("assay job submit {words} 7< <(gzip < /dev/null) 8< <(gzip < /dev/null)"));
+    }
+}
+
+#[test]
 fn a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
     let scene = Scene::new(1);
     scene.run("gzip c.fq");
