@@ -6,4 +6,5 @@
 - **Fix:** The list's key is passed over if a URL with a query has a size that the job's files lack, or a pipe has a name that they lack.
 - **Not chosen:** Passing it over at every conflict would give the first study a second job whenever its files cannot be shown to be the same.
 - **Test:** `the_key_of_a_list_takes_no_sample_with_another_pipe_or_size`.
-- **Cost:** A sample is still refused, and needs `--key`, if its pipes have the other study's names, or its URLs differ from that study's only in their queries and have equal or unknown sizes. A list whose pipe was renamed gets a new job.
+- **Still open:** A sample is refused, and needs `--key`, if its pipes have the other study's names, or its URLs differ from that study's only in their queries and have equal or unknown sizes. See `known_bug_the_key_of_a_list_takes_no_sample_with_a_pipe_of_the_same_name`.
+- **Cost:** A list whose pipe was renamed gets a new job.

@@ -102,3 +102,12 @@ fn the_key_of_another_studys_list_takes_no_sample() {
         assert_eq!([scene.run(&a), scene.run(&b)], [old, new]);
     }
 }
+
+/// Expected to fail: journal/bugs/list-key-takes-query-or-pipe.md.
+#[test]
+#[should_panic(expected = "the second study has no job")]
+fn known_bug_the_key_of_a_list_takes_no_sample_with_a_pipe_of_the_same_name() {
+    let scene = Scene::new(1);
+    scene.run("mkdir B; ln -s /dev/fd/8 B/7");
+    assert!(gets_own_job(&scene, "ann", ["/dev/fd/7", "7"]), "the second study has no job");
+}
