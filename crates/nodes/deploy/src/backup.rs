@@ -239,7 +239,8 @@ async fn await_share(dir: &Path) -> Result<()> {
         ),
         (
             assay_notary::Config::CATCHING_UP,
-            "has not caught up since it was restarted or restored, for which every notary must be up.",
+            "has not caught up since it was restarted or restored, for which every notary must be up. \
+             If it is too full for its share, abandon this backup and begin another.",
         ),
     ] {
         let mark = dir.join(mark);

@@ -2,8 +2,8 @@
 //! disk that has either.
 //!
 //! A full disk never gets its share, and the others stand in for it. They copy only once they know that, and may have been saved by
-//! then. So a new disk goes without its share only if it is older than the open backup: it has then lost nothing that it had when
-//! that began.
+//! then. So a disk goes without its share only if its notary has run on it since before the open backup: it has then lost nothing
+//! that it had when that began.
 
 use std::path::PathBuf;
 
@@ -23,15 +23,14 @@ impl Notary {
         loop {
             let share = self.store.health();
             disk.was_surveyed |= share.is_checked;
-            let are_done = [disk.is_refilled(&share), has_share(&share)];
+            let are_done = [disk.is_refilled(&share), disk.has_share(&share)];
             for ((mark, is_done), is_set) in marks.iter().zip(are_done).zip(&mut are_set) {
                 if *is_set && is_done {
                     tokio::fs::remove_file(mark).await.ok();
                     *is_set = false;
                 }
             }
-            let [is_refilling, _] = are_set;
-            if is_refilling
+            if are_set.contains(&true)
                 && disk.asks_about_backup(&share)
                 && let Ok(Ok(Reply::Backup(open))) = timeout(ASK_TIMEOUT, self.asker.ask(&Ask::Backup)).await
             {
@@ -59,16 +58,23 @@ struct Disk {
 enum Age {
     #[default]
     Unknown,
-    /// It may have been emptied during the backup with this id.
+    /// It may have been emptied or restored during the backup with this id.
     OfBackup(u64),
     OlderThanAnyOpenBackup,
 }
 
 impl Disk {
     fn is_refilled(&self, share: &ShareHealth) -> bool {
-        let has_what_fits = self.was_surveyed && is_full(share) && self.age == Age::OlderThanAnyOpenBackup;
         // If data is lost, the real disk may only be unmounted.
-        (share.is_caught_up() || has_what_fits) && share.lost.is_empty()
+        (share.is_caught_up() || self.has_what_fits(share)) && share.lost.is_empty()
+    }
+
+    fn has_share(&self, share: &ShareHealth) -> bool {
+        share.is_caught_up() && !share.may_lack_for_backup || self.has_what_fits(share)
+    }
+
+    fn has_what_fits(&self, share: &ShareHealth) -> bool {
+        self.was_surveyed && is_full(share) && self.age == Age::OlderThanAnyOpenBackup
     }
 
     fn asks_about_backup(&self, share: &ShareHealth) -> bool {
@@ -85,10 +91,6 @@ impl Disk {
             _ => Age::OlderThanAnyOpenBackup,
         };
     }
-}
-
-fn has_share(share: &ShareHealth) -> bool {
-    share.is_caught_up() && !share.may_lack_for_backup || is_full(share)
 }
 
 fn is_full(share: &ShareHealth) -> bool {
@@ -112,6 +114,7 @@ fn a_full_disk_counts_as_refilled_only_if_it_is_older_than_the_backup_and_nothin
         (&[Some(1), Some(2), Some(2)], true),
     ] {
         assert_eq!(after(true, answers).is_refilled(&full), is_refilled, "{answers:?}");
+        assert_eq!(after(true, answers).has_share(&full), is_refilled, "{answers:?}");
     }
     assert!(!after(false, &[None]).is_refilled(&full));
     assert!(!after(true, &[None]).is_refilled(&ShareHealth { obstacle: None, ..full.clone() }));
