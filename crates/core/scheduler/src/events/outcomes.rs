@@ -9,7 +9,7 @@ use super::laps;
 use crate::{
     Outage, ProposalId, backstop,
     params::{SAMPLES_TRUSTED, STALE_ANSWERS_FORGIVEN},
-    policy::{claims, estimate, redo, retry},
+    policy::{claims, estimate, redo, retry, verdicts},
     standstill,
     state::{AttemptState, Excuse, SlotPool, State},
     step::{
@@ -189,17 +189,22 @@ pub(super) fn gave_up(
     } else if !is_cleared || is_retry {
         state.avoid(job, task, runner);
     }
+    let kept_nothing = state.attempts[&id].keeps_nothing;
     state.end_attempt(id);
     // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
+        // A liar can bring about a run that checks an output, so that fails no job while the notaries can still keep less.
+        let can_keep_less = !kept_nothing
+            && job.task(task).output.is_some()
+            && verdicts::needs_only_root(state, job, task, kind);
         if error.kind == FailureKind::DiskFull
             && let Some(bytes) = retry::ungranted_bytes(job, task, kind)
         {
             let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
             state.propose_once(ProposalId::Grow(job.id), grow);
-        } else if !(lacked_room && were_others_in_the_way)
+        } else if !(lacked_room && (were_others_in_the_way || can_keep_less))
             && state
                 .fleet
                 .get(runner)

@@ -19,11 +19,13 @@ pub(crate) const NO_PIECES: PieceRange = PieceRange { start: 0, end: 0 };
 ///
 /// It is the last resort, after each notary has had its turn, and the job has asked for the room of those that wait (`step::eviction`).
 pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    kind == AttemptKind::Adjudicate
-        && state.format >= 7
-        && usize::from(state.task(job.id, id).runs_without_room)
-            > state.fleet.ranked(job.id, SlotPool::Notary).len()
-        && TaskNeeds::of(state, job, id).is_verdict
+    usize::from(state.task(job.id, id).runs_without_room) > state.fleet.ranked(job.id, SlotPool::Notary).len()
+        && needs_only_root(state, job, id, kind)
+}
+
+/// Whether such an attempt could do without its output.
+pub(crate) fn needs_only_root(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    kind == AttemptKind::Adjudicate && state.format >= 7 && TaskNeeds::of(state, job, id).is_verdict
 }
 
 /// Whether the task's seal is to fetch what it reads, however long that is.

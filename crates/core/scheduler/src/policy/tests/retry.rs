@@ -147,3 +147,28 @@ fn an_output_that_is_too_long_is_sealed_once_a_notary_has_had_no_room_even_to_ha
     fixture.apply(Command::WaiveLength(JOB, REDUCER));
     assert!(assign(&mut fixture, AttemptKind::Seal).is_adjudicated);
 }
+
+#[test]
+fn a_dissent_fails_no_job_whose_output_is_too_large_for_every_notary_to_keep() {
+    let mut pipeline = pipeline(1, [ProofMethod::FullAudit(2); 3]);
+    pipeline.stages[0].budget =
+        Some(assay_dataflow::Budget { kernel_seconds: 1, seal_seconds: 1, memory_bytes: MB });
+    let mut fixture = Fixture::new(pipeline);
+    fixture.state.format = fixture.ledger.format();
+    fixture.commit(0, MAPPER, MB);
+    fixture.log_draw(MAPPER, &[1, 2]);
+    fixture.apply(Command::Answer { answer: fixture.answer(1, MAPPER, 2 * MB), kind: AttemptKind::Audit });
+    for (kept, has_failed) in
+        [(PieceRange::ALL, false), (PieceRange::ALL, false), (verdicts::NO_PIECES, true)]
+    {
+        attempts::assign(&mut fixture.state, &fixture.job, MAPPER, AttemptKind::Adjudicate, node(NOTARY));
+        let Some(Effect::Assign { assignment, .. }) = fixture.state.effects.pop() else { panic!() };
+        assert_eq!(assignment.kept, kept);
+        let error = FailureKind::OutputTooLarge.because("it has come to 125 MB");
+        let report = Report::GaveUp { attempt: assignment.attempt, error };
+        let event = SchedulerEvent::Report { runner: node(NOTARY), report };
+        events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+        let is_failure = |it: &Effect| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. });
+        assert_eq!(fixture.state.effects.iter().any(is_failure), has_failed);
+    }
+}
