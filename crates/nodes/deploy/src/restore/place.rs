@@ -244,22 +244,26 @@ fn is_elsewhere(path: &Path) -> bool {
     path.is_symlink() || probe.is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
 }
 
-#[cfg(unix)]
-#[test]
-fn a_jobs_folder_that_is_a_link_in_a_linked_store_is_replaced() {
-    let top = tempfile::tempdir().unwrap();
-    let [node, disk, other] = ["node", "disk", "other"].map(|name| top.path().join(name));
-    [&node, &disk, &other].into_iter().try_for_each(fs::create_dir).unwrap();
-    let job = assay_dataflow::JobId(7).to_string();
-    fs::write(other.join("part"), "old").unwrap();
-    std::os::unix::fs::symlink(&disk, node.join(STORE)).unwrap();
-    std::os::unix::fs::symlink(&other, disk.join(&job)).unwrap();
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
 
-    let folder = NodeFolder::lock(&node, |_| Ok(None)).unwrap();
-    let part = Path::new(STORE).join(&job).join("part");
-    let draft = folder.draft_of(&part).unwrap();
-    fs::create_dir(draft.parent().unwrap()).and_then(|()| fs::write(&draft, "saved")).unwrap();
-    folder.replace().unwrap();
-    assert_eq!(fs::read_to_string(node.join(part)).unwrap(), "saved");
-    assert_eq!(fs::read_to_string(other.join("part")).unwrap(), "old");
+    #[test]
+    fn a_jobs_folder_that_is_a_link_in_a_linked_store_is_replaced() {
+        let top = tempfile::tempdir().unwrap();
+        let [node, disk, other] = ["node", "disk", "other"].map(|name| top.path().join(name));
+        [&node, &disk, &other].into_iter().try_for_each(fs::create_dir).unwrap();
+        let job = assay_dataflow::JobId(7).to_string();
+        fs::write(other.join("part"), "old").unwrap();
+        std::os::unix::fs::symlink(&disk, node.join(STORE)).unwrap();
+        std::os::unix::fs::symlink(&other, disk.join(&job)).unwrap();
+
+        let folder = NodeFolder::lock(&node, |_| Ok(None)).unwrap();
+        let part = Path::new(STORE).join(&job).join("part");
+        let draft = folder.draft_of(&part).unwrap();
+        fs::create_dir(draft.parent().unwrap()).and_then(|()| fs::write(&draft, "saved")).unwrap();
+        folder.replace().unwrap();
+        assert_eq!(fs::read_to_string(node.join(part)).unwrap(), "saved");
+        assert_eq!(fs::read_to_string(other.join("part")).unwrap(), "old");
+    }
 }
