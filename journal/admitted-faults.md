@@ -2,7 +2,7 @@
 
 - **Problem.** An independent reading of 0.5.0 listed 64 faults that our documents admitted (K), 15 places where they contradicted each other or the project's aims (C), and 21 caveats that stood in for a fix (W). Admitting a fault does not mend it.
 - **Rule.** Each is **Fixed,** with its test; **No bug,** with the reason; **No fix,** where none is possible or an attempt failed; or **Open,** with a test that is expected to fail, unless its line says otherwise. A fault with several parts has a line for each.
-- **Result.** Of 144 lines, 59 are fixed, 34 no bug, 36 without a fix, and 15 open. The verdicts are model-labelled, and most of the second and third kinds come from reading. A test that a line does not name is in the entry that it links to.
+- **Result.** Of 144 lines, 58 are fixed, 34 no bug, 36 without a fix, and 16 open. The verdicts are model-labelled, and most of the second and third kinds come from reading. A test that a line does not name is in the entry that it links to.
 - **Status.** Current.
 
 | | Fault | Verdict | Why, or its test |

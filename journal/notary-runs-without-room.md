@@ -16,6 +16,8 @@
 The second step waits until each notary has had its turn. Taken at the first refusal, it came before the rule by which a job that has outgrown its claim gives way to such a run, and that rule's test failed.
 So such a job still fails, where a run that keeps nothing might have spared it.
 
+An output that is too large for every notary to keep [takes the second step too](bugs/lie-fails-job-with-large-output.md), if a worker has claimed it.
+
 A new leader adopts no run that keeps nothing, since it would take the notary for a holder.
 
 ## Options

@@ -57,6 +57,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
 | [bad-folder-keeps-notary-down](bad-folder-keeps-notary-down.md) | One folder that could not be read kept a notary from starting |
+| [bad-sector-stops-running-job](bad-sector-stops-running-job.md) | One bad sector under an intermediate output stopped its job |
 | [ballast-let-go-too-late](ballast-let-go-too-late.md) | A coordinator exited on a full disk before it let go of its ballast |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
@@ -93,6 +94,7 @@ A limit was also often written into the documents where a few lines would have m
 | [claims-escape-quota](claims-escape-quota.md) | A submitter's jobs together could claim more room than their quota |
 | [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
 | [client-of-0-6-finds-misread-job](client-of-0-6-finds-misread-job.md) | A client of 0.6.0 still got the job that 0.5.0 had miscounted |
+| [client-of-0-7-finds-misread-job](client-of-0-7-finds-misread-job.md) | A client of 0.7.0 still got a misread job |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
 | [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
@@ -108,6 +110,7 @@ A limit was also often written into the documents where a few lines would have m
 | [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal waited on a dropped connection |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
+| [coordinator-hangs-at-sigint](coordinator-hangs-at-sigint.md) | A coordinator whose log was stalled did not stop at SIGINT |
 | [copied-folder-takes-session](copied-folder-takes-session.md) | PCs with copies of one worker's folder took each other's session |
 | [copy-hidden-by-its-name](copy-hidden-by-its-name.md) | A compressed copy was counted twice unless it was named as usual |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
@@ -148,11 +151,14 @@ A limit was also often written into the documents where a few lines would have m
 | [deletion-waits-for-long-collection](deletion-waits-for-long-collection.md) | A deleted result stayed for minutes on a notary that had many jobs to look through |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
+| [doubted-count-of-result-refused](doubted-count-of-result-refused.md) | A sound count of a result's files was refused with other widths |
+| [doubted-sample-second-job](doubted-sample-second-job.md) | A doubted sample got a second job |
 | [download-limit-passed](download-limit-passed.md) | A volunteer's download limit could be passed, and a lower one held fully only after a restart |
 | [drain-ends-on-unread-copies](drain-ends-on-unread-copies.md) | A drain could end while the only good copy was on the disk that left |
 | [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
 | [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
 | [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
+| [earlier-file-wins-beside-replacement](earlier-file-wins-beside-replacement.md) | A whole restore went back to an earlier day if it began on a replacement |
 | [earlier-files-stop-restore](earlier-files-stop-restore.md) | A whole restore does not start if most files are of an earlier incarnation |
 | [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
 | [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
@@ -160,6 +166,7 @@ A limit was also often written into the documents where a few lines would have m
 | [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [empty-jobs-fill-store-in-backup](empty-jobs-fill-store-in-backup.md) | During a backup, jobs that wrote nothing filled the store |
+| [empty-pipes-taken-for-repeats](empty-pipes-taken-for-repeats.md) | Two pipes that brought empty gzips were refused as one file |
 | [empty-reply-drops-file](empty-reply-drops-file.md) | A file that an archive sent empty was left out of the job |
 | [empty-source-takes-other-file](empty-source-takes-other-file.md) | A finished source with no k-mer took another file |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
@@ -214,16 +221,19 @@ A limit was also often written into the documents where a few lines would have m
 | [full-disk-stops-coordinator](full-disk-stops-coordinator.md) | A quick copy of a file stopped a coordinator |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
 | [full-disk-strands-capped-worker](full-disk-strands-capped-worker.md) | A worker with a data cap filled its owner's disk, and never freed it |
+| [full-hosts-restored-in-one-backup](full-hosts-restored-in-one-backup.md) | A backup was called complete, and lacked a result, if full notaries were restored during it |
 | [full-owner-keeps-surplus](full-owner-keeps-surplus.md) | With small notaries, a reboot's surplus was never shed |
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
 | [greedy-kernel-fails-slowly](greedy-kernel-fails-slowly.md) | A module over the limit of memory was compiled again for every attempt |
 | [greedy-seal-upload-never-ends](greedy-seal-upload-never-ends.md) | An upload never ended if its seal took too much memory to compile |
+| [grown-disk-needs-restart](grown-disk-needs-restart.md) | A notary does not use a disk that was grown under it for its runs |
 | [grown-folder-cannot-resume](grown-folder-cannot-resume.md) | An import ended when its folder gained an object |
 | [growth-keeps-dataset-copies](growth-keeps-dataset-copies.md) | After `add-host`, a dataset's surplus copies deadlock a job |
 | [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
+| [hedged-read-misses-rot](hedged-read-misses-rot.md) | A test of the store took every read for one of its own disk |
 | [histories-look-alike](histories-look-alike.md) | A coordinator could take another history for its own in silence |
 | [honest-pipeline-spends-its-caps](honest-pipeline-spends-its-caps.md) | An honest pipeline spends every account's cap on passed pieces |
 | [huge-input-parts-refused](huge-input-parts-refused.md) | 20 TB of gzip was cut into parts that no notary takes |
@@ -247,6 +257,7 @@ A limit was also often written into the documents where a few lines would have m
 | [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
 | [jobs-deadlock-on-notaries](jobs-deadlock-on-notaries.md) | Jobs that ran together deadlocked on the notaries' disks |
 | [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
+| [joined-gzips-counted-twice](joined-gzips-counted-twice.md) | Two joined gzips of one file were counted twice |
 | [joined-phred-64-passes-unmasked](joined-phred-64-passes-unmasked.md) | Trimmed Phred+64 reads passed behind Phred+33 ones |
 | [joint-seal-of-any-width](joint-seal-of-any-width.md) | A submitter could ask for a joint seal of any width |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
@@ -281,6 +292,7 @@ A limit was also often written into the documents where a few lines would have m
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
+| [lie-fails-job-with-large-output](lie-fails-job-with-large-output.md) | One lie failed an audited pipeline that honest workers finish |
 | [limited-notaries-send-no-pieces](limited-notaries-send-no-pieces.md) | With `notary_link_mbit`, no notary ever sent another a piece of an output |
 | [lines-pass-unread-encodings](lines-pass-unread-encodings.md) | `split = "lines"` took UTF-16, and data that was gzipped twice, for text |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
@@ -290,6 +302,7 @@ A limit was also often written into the documents where a few lines would have m
 | [list-beside-result-drops-files](list-beside-result-drops-files.md) | Beside `job:ID`, a list within a list or a sheet dropped files |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
 | [list-in-sheet-counts-other-file](list-in-sheet-counts-other-file.md) | A list in a sheet for k-mers named files in the working folder |
+| [list-key-takes-query-or-pipe](list-key-takes-query-or-pipe.md) | Another study's list took the key of a sample with a query or a pipe |
 | [listed-lost-object-hangs-job](listed-lost-object-hangs-job.md) | An object that a bucket listed, but had lost, kept its job waiting for ever |
 | [listed-size-zero-drops-object](listed-size-zero-drops-object.md) | An object that was listed with the size 0 was never asked for |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
@@ -341,9 +354,11 @@ A limit was also often written into the documents where a few lines would have m
 | [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
 | [new-disk-serves-before-recall](new-disk-serves-before-recall.md) | A host with a new disk briefly served a withdrawn result after a whole restore |
 | [new-gateway-throttles-busy-worker](new-gateway-throttles-busy-worker.md) | A new gateway read a busy worker's answers too slowly |
+| [new-key-starts-beside-old-kernels](new-key-starts-beside-old-kernels.md) | A worker that took a new key started before its old kernels had ended |
 | [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
 | [newcomers-trial](newcomers-trial.md) | Small surprises from a newcomer's trial |
+| [no-inodes-fail-job](no-inodes-fail-job.md) | Another program's use of inodes failed a job within its claim |
 | [no-liar-was-asked](no-liar-was-asked.md) | A test of hostile holders reached none of them |
 | [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
 | [no-udp-no-start](no-udp-no-start.md) | Under Wine, the Windows worker started only with --relay-only |
@@ -351,6 +366,7 @@ A limit was also often written into the documents where a few lines would have m
 | [node-ends-in-silence](node-ends-in-silence.md) | A node could end with no line in its log |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
+| [notary-run-has-no-room](notary-run-has-no-room.md) | A job waited for ever for a notary's run that had no room |
 | [notary-stays-with-withdrawn-side](notary-stays-with-withdrawn-side.md) | A notary stayed at work alone among others that had withdrawn |
 | [notary-tests-share-ports](notary-tests-share-ports.md) | The notary's tests failed now and then |
 | [notary-without-coordinators](notary-without-coordinators.md) | Mappers waited at notaries that could not reach the coordinators |
@@ -390,6 +406,7 @@ A limit was also often written into the documents where a few lines would have m
 | [open-uploads-count-as-wide](open-uploads-count-as-wide.md) | An idle grid refused a submitter's 531st `job open` |
 | [orphaned-imports](orphaned-imports.md) | Imports whose clients had gone read on, and exhausted a notary's memory |
 | [other-accounts-code-ignored](other-accounts-code-ignored.md) | A worker that was given another account's code went on working for its first account |
+| [other-studys-list-takes-sample](other-studys-list-takes-sample.md) | Another study's list took a sample's key |
 | [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
 | [others-serve-during-take-in](others-serve-during-take-in.md) | Data was called lost while a notary was putting it back into the bucket |
 | [out-in-a-path-mixes-samples](out-in-a-path-mixes-samples.md) | Any path with "/out" in it let a command give all records to the first sample |
@@ -400,6 +417,7 @@ A limit was also often written into the documents where a few lines would have m
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
+| [own-certificate-refused](own-certificate-refused.md) | `install.sh` refused a certificate that the operator had brought |
 | [packed-input-refused-late](packed-input-refused-late.md) | A pipeline's compressed input was uploaded before it proved too large |
 | [packed-surplus-is-never-shed](packed-surplus-is-never-shed.md) | Surplus copies in a pack were never shed from a well-filled disk |
 | [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
@@ -415,6 +433,7 @@ A limit was also often written into the documents where a few lines would have m
 | [pattern-names-the-sample](pattern-names-the-sample.md) | A sample was named after a bucket's pattern, and not after its object |
 | [paused-notary-drops-streamed-bytes](paused-notary-drops-streamed-bytes.md) | A paused notary made the client drop bytes of a result |
 | [paused-notary-erases-dataset](paused-notary-erases-dataset.md) | A notary that was paused while the ledger went back erased a dataset |
+| [paused-pipe-refused-for-quota](paused-pipe-refused-for-quota.md) | A pipe that paused for 100 s was refused for its quota |
 | [phred-64-passes-unmasked](phred-64-passes-unmasked.md) | Some Phred+64 files passed `--min-quality` unmasked |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
@@ -504,6 +523,8 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-publishes-again](restore-publishes-again.md) | A whole restore makes an unpublished result public again |
 | [restore-replaces-live-store](restore-replaces-live-store.md) | A restore, or a move to a bucket, took a store in which another notary was at work |
 | [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md) | A restore let revoked tokens work again |
+| [restore-skips-linked-job](restore-skips-linked-job.md) | A restore skipped a job's folder that was a link in a linked store |
+| [restore-starts-without-added-host](restore-starts-without-added-host.md) | A whole restore went back to an earlier day if its first host started last |
 | [restore-takes-damaged-ledger](restore-takes-damaged-ledger.md) | `restore` put a damaged ledger in the place of a sound one |
 | [restore-takes-other-files](restore-takes-other-files.md) | A restore took back other people's files on a store's disk |
 | [restored-backup-never-ends](restored-backup-never-ends.md) | A restored ledger's own backup stayed open, so nothing was freed |
@@ -517,6 +538,7 @@ A limit was also often written into the documents where a few lines would have m
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
 | [retired-site-blocks-replace-host](retired-site-blocks-replace-host.md) | The link of a retired site stopped `replace-host` |
 | [retry-reads-rest-of-pipe](retry-reads-rest-of-pipe.md) | `job submit` began again in the middle of a pipe |
+| [returning-site-loses-link](returning-site-loses-link.md) | A retired site that was added again lost its link |
 | [reused-incarnation-undoes-restore](reused-incarnation-undoes-restore.md) | A whole restore took the name of the incarnation in use |
 | [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A revoked admin token issued a new one |
@@ -547,6 +569,7 @@ A limit was also often written into the documents where a few lines would have m
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
 | [second-restore-relabels-abandoned-ledger](second-restore-relabels-abandoned-ledger.md) | A repeated `restore --this-host` relabelled an abandoned ledger |
 | [second-restore-revives-tokens](second-restore-revives-tokens.md) | Restoring an older backup and then a newer one revived a revoked token |
+| [second-round-grant-refuses-job](second-round-grant-refuses-job.md) | Room for a second round of tallies got a job refused that fits |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
 | [set-aside-stream-takes-granted-room](set-aside-stream-takes-granted-room.md) | A download that an import set aside took room that was granted to others |
@@ -559,7 +582,8 @@ A limit was also often written into the documents where a few lines would have m
 | [sheet-fits-other-contents](sheet-fits-other-contents.md) | A dataset was read with another study's sheet |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
 | [sheet-list-depends-on-spelling](sheet-list-depends-on-spelling.md) | A list in a sheet's cell worked only if the sheet was named without its folder |
-| [sheet-pipe-repeats-file](sheet-pipe-repeats-file.md) | A sample that is a pipe may bring another sample's file |
+| [sheet-pipe-repeats-file](sheet-pipe-repeats-file.md) | A sample that was a pipe could bring another sample's file |
+| [sheet-pipe-repeats-url](sheet-pipe-repeats-url.md) | A sample that is a pipe may bring another sample's URL |
 | [sheet-recounts-after-dataset-delete](sheet-recounts-after-dataset-delete.md) | A sheet counted a sample again once its dataset was deleted |
 | [sheet-sample-stuck-behind-upload](sheet-sample-stuck-behind-upload.md) | A sample with no job was said to have been submitted |
 | [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
@@ -595,6 +619,7 @@ A limit was also often written into the documents where a few lines would have m
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
 | [small-jobs-starve-large-one](small-jobs-starve-large-one.md) | Small jobs could keep a large one at the door for ever |
 | [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | A job that had stored a small log deadlocked with a later one |
+| [small-new-disk-blocks-backups](small-new-disk-blocks-backups.md) | No backup could be completed once a new disk was too small for its share |
 | [small-outputs-fill-notary](small-outputs-fill-notary.md) | A notary's own small outputs kept a job that fitted from ending |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
@@ -670,12 +695,14 @@ A limit was also often written into the documents where a few lines would have m
 | [two-fetches-one-folder](two-fetches-one-folder.md) | Two fetches into one folder both succeeded, and one replaced the other's result |
 | [two-firewalled-pcs-stop-shuffle](two-firewalled-pcs-stop-shuffle.md) | Two firewalled PCs of eight stop a shuffle |
 | [two-grids-share-bucket](two-grids-share-bucket.md) | A grid started on another grid's bucket, and advised deleting that one's results |
+| [two-gzips-counted-twice](two-gzips-counted-twice.md) | Two gzips of one file were counted twice |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [two-keys-one-name](two-keys-one-name.md) | The private and the public key were both called `grid_key` |
 | [two-repeats-share-second-reading](two-repeats-share-second-reading.md) | Of two overlapping repeats of an older import, one failed |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |
 | [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
+| [two-uploads-wait-for-each-other](two-uploads-wait-for-each-other.md) | Two uploads wait for each other for a minute, on an idle grid with room |
 | [two-urls-pass-without-checksums](two-urls-pass-without-checksums.md) | Without checksums, one object under two URLs was counted twice |
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
@@ -694,6 +721,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
 | [unreadable-folder-keeps-peer-unready](unreadable-folder-keeps-peer-unready.md) | One notary's unreadable folder kept another unready |
 | [unreadable-ledger](unreadable-ledger.md) | A bad sector in its log kept a coordinator down |
+| [unrelated-queries-hide-repeat](unrelated-queries-hide-repeat.md) | Without checksums, two unrelated queries hid one object |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
 | [unversioned-sheet-cannot-go-on](unversioned-sheet-cannot-go-on.md) | A sheet of URLs with no version could be neither resumed nor extended |
@@ -718,6 +746,7 @@ A limit was also often written into the documents where a few lines would have m
 | [v1-bucket-stops-notaries](v1-bucket-stops-notaries.md) | No notary started on a large store whose server has only the first ListObjects |
 | [voided-token-keeps-access](voided-token-keeps-access.md) | A token that a new root token had voided still reached the notaries |
 | [wait-denies-finalized](wait-denies-finalized.md) | A short `job wait --timeout` said that a finalized job had not ended |
+| [waiting-twin-ends-tasks](waiting-twin-ends-tasks.md) | Each try of a waiting copy ended the working PC's tasks |
 | [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
 | [whole-compressed-files-refused](whole-compressed-files-refused.md) | Whole compressed files were called corrupt or cut short |
 | [whole-output-called-damaged](whole-output-called-damaged.md) | A notary logged damage to its disk when a table was sealed again |

@@ -46,7 +46,6 @@ An eighth check read every change to a test up to c014cdc1, and found none weake
 
 [The worst](../../tests/known-bugs/README.md#suspected-and-without-a-test) are with the known bugs. These were read, or seen once. Some of [the earlier leads](seventh-release.md#leads) stand too.
 
-- **Disks.**
-- **Restores.** If the backup is of format 6 or earlier, a revoked operator's token may be able to make a new one, in [the moment when it is accepted](../bugs/new-disk-serves-before-recall.md). A fresh machine takes a live host's folder. A notary was still measuring its disk 120 s after a restore, under a very high load.
+- **Restores.** A fresh machine takes a live host's folder. A notary was still measuring its disk 120 s after a restore, under a very high load.
 - **Nodes.** A notary [ended with no line in its log](../bugs/node-ends-in-silence.md) as it was paused, once in about 540 faults, probably by a signal.
 - **Input.** All five were shown, and 0.8.0 mends four: [packed input that was refused late](../bugs/packed-input-refused-late.md), [copies with unusual names](../bugs/copy-hidden-by-its-name.md), [what a client of 0.6.0 found](../bugs/client-of-0-6-finds-misread-job.md) and [the examples' readers](../bugs/examples-take-joined-files.md). [Another `--input-size` without checksums](../bugs/declared-size-hides-job.md) is open.
