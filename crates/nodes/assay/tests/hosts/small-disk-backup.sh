@@ -3,7 +3,7 @@
 
 NOTARY=/var/lib/assay/notary
 is_marked() { on h3 test -e "$NOTARY/$1"; }
-is_full() { assay cluster status | grep 'catching up.*disk is full' && ! is_marked CATCHING-UP; }
+is_full() { assay cluster status | grep 'catching up.*disk is full'; }
 
 init_grid
 public pc 101
@@ -18,7 +18,11 @@ on h3 systemctl stop assay-notary
 on h3 mount -t tmpfs -o size=128k,mode=777 tmpfs $NOTARY/store
 on h3 systemctl start assay-notary
 eventually is_full
-is_marked REFILLING || fail "it could be saved, although a host that stands in for it may have been saved before"
+is_refused() { ! on h3 assay backup-host h3.tar 2>refusal && grep 'abandon this backup' refusal; }
+eventually is_refused
+for mark in REFILLING CATCHING-UP; do
+    is_marked $mark || fail "it lacks $mark, although a host that stands in for it may have been saved before"
+done
 
 say "the next backup is completed"
 assay cluster end-backup --abandon
