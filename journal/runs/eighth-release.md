@@ -49,7 +49,12 @@ These ran side by side on 32 cores, with a load of up to 680. Each verdict is th
 | libFuzzer, two minutes for each of 26 targets, on 25d55475 | Nothing found. That commit has none of format 7's commands. |
 | `./run` in a fresh clone; a gzip k-mer job on a grid of the wheel's program, and on one from `cargo install --git` | All give the reference's root. |
 
-**Not done:** the torture's nine planted bugs, which [were last caught](admitted-faults.md#our-own-runs) on 0.7.0. Seed 9601 with `--scenarios` broke down once on that race in its harness. A second run, on da4ea3c7, was past 1,000 of its 1,500 s when this was written.
+**Not done:** the torture's nine planted bugs, which [were last caught](admitted-faults.md#our-own-runs) on 0.7.0.
+
+**`lab torture --seed 9601 --scenarios --seconds 1500` fails.** Its first run broke down on that race in its harness. The second, on about da4ea3c7, had 2,446 faults and 5,205 jobs, with nothing lost or wrong, and five violations of time.
+Three refusals took 13 to 15 s, and two repairs were not done after 180 s. Four of those fell in a load of about 100 to 600. **The last repair, in the run's closing outages, did not:** the machine was nearly idle. We have traced none of them.
+
+The full tests on f9a4b529 failed only [`small-disk-backup.sh`](../bugs/full-hosts-restored-in-one-backup.md). A thirteenth check read its new form. After that we ran only its suite, and the tests of documents and sources.
 
 ## What the fixes cost
 
