@@ -70,6 +70,8 @@ pub enum Format {
     V6,
     /// That of release 0.8.0.
     V7,
+    /// That of release 0.9.0.
+    V8,
 }
 
 /// The tables that format 6 added to the ledger. They are empty until it is active.
@@ -99,6 +101,10 @@ pub(crate) struct AddedIn7 {
     pub given_sizes: OrdMap<JobId, u64>,
 }
 
+/// The tables that format 8 added, likewise.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AddedIn8 {}
+
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ActiveFormat(u32);
@@ -119,6 +125,7 @@ impl Format {
             5 => Some(Self::V5),
             6 => Some(Self::V6),
             7 => Some(Self::V7),
+            8 => Some(Self::V8),
             _ => None,
         }
     }
@@ -132,6 +139,7 @@ impl Format {
             Self::V5 => 5,
             Self::V6 => 6,
             Self::V7 => 7,
+            Self::V8 => 8,
         }
     }
 }
@@ -167,7 +175,7 @@ impl Ledger {
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
                 6 => self.migrate_to_6(),
-                7 => {}
+                7 | 8 => {}
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

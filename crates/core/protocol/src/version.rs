@@ -27,7 +27,7 @@ pub const PROTOCOLS: Versions = Versions { newest: 8, oldest: 8 };
 pub const OLDEST_SUPPORTED_RELEASE: &str = "0.5.0";
 
 /// The versions of the grid's format that this release can read and write.
-pub const FORMATS: Versions = Versions { newest: 7, oldest: 2 };
+pub const FORMATS: Versions = Versions { newest: 8, oldest: 2 };
 
 /// The oldest format in which this release runs a grid. A disk of an earlier one is read, and is migrated before anything is
 /// added to it.

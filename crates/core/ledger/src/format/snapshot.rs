@@ -12,7 +12,7 @@ use assay_protocol::Project;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::{ActiveFormat, AddedIn6, AddedIn7, Format};
+use super::{ActiveFormat, AddedIn6, AddedIn7, AddedIn8, Format};
 use crate::{
     AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending,
     Handover, Job, JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired,
@@ -41,6 +41,7 @@ enum Versioned {
     V5(Box<Ledger>),
     V6(Box<(Ledger, AddedIn6)>),
     V7(Box<(Ledger, AddedIn6, AddedIn7)>),
+    V8(Box<(Ledger, AddedIn6, AddedIn7, AddedIn8)>),
 }
 
 impl Serialize for Snapshot {
@@ -49,11 +50,17 @@ impl Serialize for Snapshot {
             ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
             5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
             6 => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
-            7.. => to.serialize_newtype_variant(
+            7 => to.serialize_newtype_variant(
                 "Versioned",
                 5,
                 "V7",
                 &(&self.0, &self.0.added, &self.0.added_in_7),
+            ),
+            8.. => to.serialize_newtype_variant(
+                "Versioned",
+                6,
+                "V8",
+                &(&self.0, &self.0.added, &self.0.added_in_7, &self.0.added_in_8),
             ),
         }
     }
@@ -67,6 +74,7 @@ impl From<Versioned> for Snapshot {
             Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
             Versioned::V6(both) => Ledger { added: both.1, ..both.0 },
             Versioned::V7(all) => Ledger { added: all.1, added_in_7: all.2, ..all.0 },
+            Versioned::V8(all) => Ledger { added: all.1, added_in_7: all.2, added_in_8: all.3, ..all.0 },
         })
     }
 }
