@@ -45,6 +45,7 @@ ASSAY_IMPORT("samples") uint32_t assay_samples(void);
 ASSAY_IMPORT("sample_of") uint32_t assay_sample_of(uint32_t input);
 
 // Copies as much as fits of a sample's field in one column of the sheet, and returns its whole length. "sample" is its name.
+// Any other column must be listed in `columns`, in the pipeline's file.
 ASSAY_IMPORT("sample_field")
 uint32_t assay_sample_field(uint32_t sample, const char *column, uint32_t column_bytes, void *into, uint32_t bytes);
 #define SAMPLE_FIELD(sample, literal, into, bytes) assay_sample_field(sample, literal, sizeof literal - 1, into, bytes)

@@ -109,6 +109,7 @@ impl Task {
     }
 
     /// A sample's field in one column of the sheet. The column `"sample"` has its name.
+    /// Any other must be listed in `columns`, in the pipeline's file.
     pub fn sample_field(&self, sample: u32, column: &str) -> String {
         // SAFETY: the host only reads the column's name, and writes no more than the length that it is given.
         let copy = |into: &mut [u8]| unsafe {

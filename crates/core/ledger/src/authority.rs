@@ -39,6 +39,7 @@ impl Ledger {
             Action::Submit(submission) => owns_job(submission.job),
             Action::AnnounceSource { upload: id, .. }
             | Action::NoteOlderReader(id)
+            | Action::StateSound(id)
             | Action::NoteInputVersion(id, _)
             | Action::FinishSource { upload: id, .. }
             | Action::KeepUpload(id)

@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
 use crate::{
-    Command, Ledger, Outcome,
+    Command, Job, Ledger, Outcome,
     copied_inputs::CopiedInputs,
     dataset::{Contents, Dataset, DatasetId},
     load::Load,
@@ -103,7 +103,12 @@ pub(crate) struct AddedIn7 {
 
 /// The tables that format 8 added, likewise.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct AddedIn8 {}
+pub(crate) struct AddedIn8 {
+    /// See [`Ledger::is_stated_sound`].
+    pub stated_sound: OrdSet<JobId>,
+    /// The number of the first job that began in this format. See [`Ledger::receipt_has_folders`].
+    pub first_job: u64,
+}
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -167,6 +172,11 @@ impl Ledger {
         self.format.0
     }
 
+    /// Whether the job's receipt names files by their whole paths, as those of jobs from before format 8 do for ever.
+    pub fn receipt_has_folders(&self, job: &Job) -> bool {
+        self.format() < 8 || job.number < self.added_in_8.first_job
+    }
+
     /// It goes through every format in between, so that each migration has only one starting point.
     pub(crate) fn activate(&mut self, format: Format) -> Outcome {
         for next in self.format() + 1..=format.number() {
@@ -175,7 +185,8 @@ impl Ledger {
                 4 => self.migrate_to_4(),
                 5 => self.migrate_to_5(),
                 6 => self.migrate_to_6(),
-                7 | 8 => {}
+                7 => {}
+                8 => self.added_in_8.first_job = self.job_count,
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

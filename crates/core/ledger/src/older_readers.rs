@@ -1,7 +1,7 @@
 //! Which inputs may have been read by release 0.5.0, or an earlier one.
 //!
 //! Those took FASTA's comments for bases, and accepted files that are now refused. So equal files need not give the records today
-//! that they gave such a job, and a client that repeats it must look again.
+//! that they gave such a job, and no new job may read what it kept, unless its submitter states that it is sound.
 
 use assay_dataflow::JobId;
 use imbl::OrdSet;
@@ -22,12 +22,36 @@ impl Ledger {
         Outcome::Done
     }
 
-    /// A job that has just been acknowledged has the records of its datasets.
+    /// Whether this upload or job rests on a submitter's word that such an input is sound: its own, or one of an earlier job whose
+    /// result it reads. That is settled when the job is acknowledged, so its receipt can say so.
+    pub fn is_stated_sound(&self, id: JobId) -> bool {
+        self.added_in_8.stated_sound.contains(&id)
+    }
+
+    pub(crate) fn state_sound(&mut self, upload: JobId) -> Outcome {
+        if self.format() < 8 || self.upload(upload).is_none() {
+            return Outcome::Stale;
+        }
+        self.added_in_8.stated_sound.insert(upload);
+        Outcome::Done
+    }
+
+    /// The ids of the kept inputs that an open upload's job will read, where they lie or as copies.
+    pub fn inputs_read_by(&self, upload: JobId) -> impl Iterator<Item = JobId> {
+        let includes = self.open_upload(upload).map_or(&[][..], |(_, open)| &open.includes);
+        includes.iter().chain(self.added.copied_inputs.get(&upload).into_iter().flatten()).copied()
+    }
+
+    /// A job that has just been acknowledged has the records of its datasets, and rests on what they and its parents do.
     pub(crate) fn inherit_older_reader(&mut self, job: JobId) {
         let includes = &self.closed_input(job).expect("the job was acknowledged").includes;
         let copied = self.added.copied_inputs.get(&job).into_iter().flatten();
-        if includes.iter().chain(copied).any(|id| self.added.older_readers.contains(id)) {
+        let read = Vec::from_iter(includes.iter().chain(copied).copied());
+        if read.iter().any(|id| self.added.older_readers.contains(id)) {
             self.added.older_readers.insert(job);
+        }
+        if read.into_iter().chain(self.parents(job).into_keys()).any(|id| self.is_stated_sound(id)) {
+            self.added_in_8.stated_sound.insert(job);
         }
     }
 
@@ -35,6 +59,7 @@ impl Ledger {
     pub(crate) fn forget_reader(&mut self, id: JobId) {
         if !self.has_job_or_input(id) {
             self.added.older_readers.remove(&id);
+            self.added_in_8.stated_sound.remove(&id);
         }
     }
 

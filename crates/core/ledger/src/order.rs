@@ -110,6 +110,8 @@ pub enum Action {
     NoteOlderReader(JobId),
     /// Notes the [version](Ledger::input_version) of an upload's input.
     NoteInputVersion(JobId, Hash),
+    /// Notes that an upload's doubted input is [stated to be sound](Ledger::is_stated_sound).
+    StateSound(JobId),
 }
 
 impl Action {
@@ -356,7 +358,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
-            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::NoteInputVersion(..) => None,
+            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::StateSound(_) | Action::NoteInputVersion(..) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
@@ -416,6 +418,7 @@ impl Ledger {
             Action::KeepUpload(id) => return self.keep_input(id),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
+            Action::StateSound(upload) => return self.state_sound(upload),
             Action::NoteInputVersion(upload, version) => return self.note_input_version(upload, version),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),

@@ -27,7 +27,7 @@ pub use cut::{
 };
 pub use input::{
     CutError, FileIdentity, InputFile, InputSummary, ProgramFile, SeenFiles, read_saved_text, refused_name,
-    shown_name, stem_and_ending,
+    shown_name, stem_and_ending, without_folders,
 };
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;

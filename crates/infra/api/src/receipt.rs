@@ -69,6 +69,12 @@ impl Receipt {
         if ancestors.is_empty() { Self::FORMAT } else { Self::FORMAT_WITH_ANCESTORS }
     }
 
+    /// The names of the files that its job read: the inputs, then the modules and side inputs.
+    pub fn file_names_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let program_files = self.program_files.iter_mut().map(|file| &mut file.name);
+        self.inputs.iter_mut().map(|file| &mut file.name).chain(program_files)
+    }
+
     /// Whether its job read a result whose risk it leaves out, as the receipts of releases up to 0.4.0 do.
     pub fn omits_ancestors(&self) -> bool {
         self.format < Self::FORMAT_WITH_ANCESTORS

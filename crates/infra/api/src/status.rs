@@ -53,6 +53,9 @@ pub struct JobStatus {
     /// A bound on the chance that colluders have a wrong result finalized, in this job or in one that it depends on.
     #[serde(default)]
     pub collusion_risk: f64,
+    /// Release 0.5.0 or earlier may have misread some of its input, or an ancestor's. A submitter has stated that it did not.
+    #[serde(default)]
+    pub stated_sound: bool,
     /// When it was accepted, in Unix time.
     pub submitted_at: u64,
     /// Counts for the whole job.
@@ -81,7 +84,12 @@ pub struct JobInput {
 }
 
 /// The parameters of a program that are whole numbers. They are short enough to show beside a job's name.
+///
+/// A user's pipeline has none: the numbers in its parameters are places among its attachments.
 pub fn numeric_params(program: &ProgramRef) -> BTreeMap<String, u64> {
+    if !program.attachments.is_empty() {
+        return BTreeMap::new();
+    }
     let all: BTreeMap<String, serde_json::Value> = serde_json::from_str(&program.params).unwrap_or_default();
     all.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
 }

@@ -59,6 +59,8 @@ pub struct UploadRoom {
     pub input_bytes: u64,
     /// The room to claim for the result. By default, the grid estimates it.
     pub result_bytes: Option<u64>,
+    /// The submitter's word that no release before 0.6.0 has misread these datasets. Without it, one that may have been is refused.
+    pub assume_sound: bool,
 }
 
 impl NewUpload {
@@ -293,6 +295,9 @@ pub struct Closing {
     /// Whether two sources may have the same file.
     #[serde(default)]
     pub allow_repeats: bool,
+    /// As in [`UploadRoom::assume_sound`], for the sources.
+    #[serde(default)]
+    pub assume_sound: bool,
 }
 
 /// The reply to a submission. The job and its input now outlive the client, and any minority of the grid's own

@@ -162,13 +162,15 @@ fn read_datasets_and_close_uploads(grid: &mut Grid) -> Result<()> {
             );
         }
         for dataset in &datasets {
-            let again: JobStatus = grid.json(&format!("job submit --wait dataset:{}", dataset.id))?;
+            let again: JobStatus = serde_json::from_str(
+                &grid.run_on_old_input(&format!("job submit --json --wait dataset:{}", dataset.id))?,
+            )?;
             assert_eq!(again.root, grid.status(&dataset.job.to_string())?.root);
             assert!(!again.parents.is_empty() && again.parents.values().all(Option::is_some));
         }
         let upload = grid.read(upload)?;
         grid.run(&format!("job add {upload} --source 1 2.fq"))?;
-        grid.run(&format!("job close {upload}"))?;
+        grid.run_on_old_input(&format!("job close {upload}"))?;
         grid.run(&format!("job wait {upload} --timeout 5m"))?;
         assert_eq!(grid.status(&upload)?.root, grid.status("overlooking")?.root);
         grid.run("cluster activate")?;
@@ -181,11 +183,17 @@ fn no_dataset_of_0_5_0_is_counted_without_a_word_of_how_that_release_read_it() -
     let mut grid = Grid::empty()?;
     unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;
     grid.start_trusted_nodes()?;
-    for _before_and_after in 0..2 {
+    for is_activated in [false, true] {
         for dataset in grid.json::<Vec<Dataset>>("dataset list")? {
-            let submitted = grid.command(&format!("job submit dataset:{}", dataset.id)).output()?;
-            let said = String::from_utf8_lossy(&submitted.stderr);
-            assert!(submitted.status.success() && said.contains("FASTA with comment lines"), "{said}");
+            let submit = format!("job submit dataset:{}", dataset.id);
+            let said = grid.run(&submit).unwrap_err().to_string();
+            assert!(said.contains("FASTA with comment lines"), "{said}");
+            match grid.run(&format!("{submit} --assume-sound")) {
+                Ok(job) => assert!(is_activated && grid.status(&job)?.stated_sound),
+                Err(refusal) => {
+                    assert!(!is_activated && refusal.to_string().contains("cluster activate"), "{refusal}")
+                }
+            }
         }
         grid.run("cluster activate")?;
     }
@@ -356,7 +364,7 @@ impl Grid {
     /// Returns the job's root.
     fn finish_upload(&self, upload: &str, name: &str) -> Result<String> {
         self.add_source(upload, 1)?;
-        self.run(&format!("job close {upload} --name {name}"))?;
+        self.run_on_old_input(&format!("job close {upload} --name {name}"))?;
         self.run(&format!("job wait {upload} --timeout 5m"))?;
         Ok(self.status(upload)?.root.expect("it is finalized").to_string())
     }
@@ -388,6 +396,17 @@ impl Grid {
 
     fn run(&self, line: &str) -> Result<String> {
         Ok(self.command(line).succeed()?.trim().to_owned())
+    }
+
+    /// Input that a release before 0.6.0 may have read needs a statement, and that needs the newest format.
+    fn run_on_old_input(&self, line: &str) -> Result<String> {
+        match self.run(line) {
+            Err(refusal) if refusal.to_string().contains("give --assume-sound") => {
+                self.run("cluster activate")?;
+                self.run(&format!("{line} --assume-sound"))
+            }
+            outcome => outcome,
+        }
     }
 
     fn json<T: serde::de::DeserializeOwned>(&self, line: &str) -> Result<T> {

@@ -14,6 +14,8 @@ pub struct RoomOptions {
     pub declared_bytes: Option<u64>,
     /// The room to claim for the result, in place of the grid's estimate.
     pub result_bytes: Option<u64>,
+    /// See [`assay_api::UploadRoom::assume_sound`].
+    pub assume_sound: bool,
 }
 
 /// Repeats `request` for as long as running jobs have the room that it needs, and tells the user once.

@@ -15,7 +15,7 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{RECEIPT_FILE, RemainingRisk};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
-use assay_program::InputSummary;
+use assay_program::{InputSummary, without_folders};
 use assay_tidewater::{Machine, MergeRule, Params};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -118,7 +118,9 @@ impl Ancestry {
         }
     }
 
-    pub fn of_files(self, inputs: Vec<InputSummary>) -> Self {
+    /// Receipts have no folders, and a file without a checksum is known by its name.
+    pub fn of_files(self, mut inputs: Vec<InputSummary>) -> Self {
+        inputs.iter_mut().for_each(|file| file.name = without_folders(&file.name).into());
         Self { inputs, ..self }
     }
 

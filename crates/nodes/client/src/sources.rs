@@ -17,7 +17,6 @@ use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
     input::ReadOptions,
-    keys::older_reader::warn_of_older_reader,
     measured_input::MeasuredInput,
     plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_cutting, declared_sample, pipes},
     submit::is_conflict,
@@ -147,8 +146,9 @@ impl Client {
         id: JobId,
         name: Option<String>,
         allow_repeats: bool,
+        assume_sound: bool,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources, read_as_today } = match self.upload_sources(id).await {
+        let UploadSources { upload, sources, .. } = match self.upload_sources(id).await {
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
                 return self.check_closed(id, problem).await;
             }
@@ -165,9 +165,6 @@ impl Client {
                 unfinished.join(", ")
             );
         }
-        if !read_as_today {
-            warn_of_older_reader(&format!("a source of job {id}"), &ProgressBar::hidden());
-        }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
         let names = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
@@ -182,7 +179,7 @@ impl Client {
         let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
-        let closing = Closing { pipeline, parts, name, allow_repeats };
+        let closing = Closing { pipeline, parts, name, allow_repeats, assume_sound };
         Ok(when_admitted(&ProgressBar::hidden(), || self.close_upload(id, &closing)).await.map(drop)?)
     }
 

@@ -25,7 +25,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
-    keys::{input_version, older_reader::warn_of_older_datasets},
+    keys::input_version,
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
@@ -183,7 +183,6 @@ impl Client {
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
         draft.program.version = versions_max.fold(draft.program.version, u32::min);
         request.check_can_recut(&draft, catalog)?;
-        warn_of_older_datasets(request, progress);
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -208,6 +207,7 @@ impl Client {
             repeats_job: None,
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
+            assume_sound: request.room.assume_sound,
         };
         let mut opening =
             NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0, room };

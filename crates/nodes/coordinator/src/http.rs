@@ -12,6 +12,7 @@ mod cold_start;
 mod dashboard;
 mod dataset_pass;
 mod datasets;
+mod doubted_inputs;
 mod explain;
 mod grid;
 mod intake;

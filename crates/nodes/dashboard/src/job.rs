@@ -1,9 +1,9 @@
 //! The view of one job. Each stage is drawn as a row of cells, and a cell is one task or, in a wide stage, a range
 //! of tasks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use assay_api::StageProof;
+use assay_api::{StageProof, numeric_params};
 use assay_commitment::Hash;
 use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
@@ -23,7 +23,7 @@ pub struct JobView {
     name: Option<String>,
     owner: String,
     program: String,
-    params: String,
+    params: BTreeMap<String, u64>,
     phase: Phase,
     submitted_at: UnixTime,
     ended_at: Option<UnixTime>,
@@ -120,7 +120,7 @@ impl JobView {
             name: job.name.clone(),
             owner: job.owner_name().into(),
             program: job.pipeline.program.name.clone(),
-            params: job.pipeline.program.params.clone(),
+            params: numeric_params(&job.pipeline.program),
             phase: job.phase,
             submitted_at: job.submitted,
             ended_at,

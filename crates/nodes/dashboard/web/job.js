@@ -17,16 +17,6 @@ export const welcome = () => [
   html("p.note", "Start one with ", html("code", "assay job submit READS.fq"), ", and it will appear here."),
 ];
 
-/** A program's parameters can be any JSON, so only the first few scalars are shown. */
-function plainParams(json) {
-  try {
-    const plain = Object.entries(JSON.parse(json)).filter(([, value]) => typeof value !== "object");
-    return plain.slice(0, 4).map(([key, value]) => `${key.replaceAll("_", " ")} ${value}`);
-  } catch {
-    return [];
-  }
-}
-
 export function heading(job) {
   const { tasks, recomputed, regenerated } = job.progress;
   const proven = job.stages.reduce((sum, stage) => sum + stage.proven, 0);
@@ -34,7 +24,7 @@ export function heading(job) {
   const facts = [
     job.name && job.id,
     programName(job),
-    ...plainParams(job.params),
+    ...Object.entries(job.params).map(([key, value]) => `${key.replaceAll("_", " ")} ${value}`),
     `${bytes(job.input_bytes)} in ${plural(job.input_files, "file")}`,
     job.dataset && `kept as dataset:${job.dataset}`,
     `submitted ${when(job.submitted_at)} by ${job.owner}`,

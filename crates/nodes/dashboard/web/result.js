@@ -32,7 +32,7 @@ export function spectrum(job, { id, spectrum, error }, width) {
   if (!id || job.program !== "tidewater") return null;
   if (!spectrum?.length) return [title("Spectrum"), html("p.note", spectrum ? "No k-mers." : (error ?? "Fetching…"))];
   const distinct = spectrum.reduce((sum, [, kmers]) => sum + kmers, 0);
-  const { k, min_count } = JSON.parse(job.params);
+  const { k, min_count } = job.params;
   const download = html("button.tab", { "data-job": id, click: () => save(spectrum) }, "Download");
   return [
     html(".line", title("Spectrum", `${count(distinct)} distinct ${k}-mers`), download),

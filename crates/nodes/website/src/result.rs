@@ -2,6 +2,7 @@
 
 use assay_api::{Contributor, PublicFile, PublicResult, SignedReceipt, numeric_params};
 use assay_ledger::{Job, Members, Publication};
+use assay_program::{InputSummary, without_folders};
 use itertools::Itertools;
 
 /// The most inputs, files and contributors that a page lists, of each. The receipt has every input and file.
@@ -29,7 +30,7 @@ impl ResultContents {
             risk: receipt.shown_risk(),
             ancestors: ancestors.iter().take(ROWS_MAX).cloned().collect(),
             ancestors_total: ancestors.len() as u64,
-            inputs: receipt.inputs.iter().take(ROWS_MAX).map(|file| file.shown()).collect(),
+            inputs: receipt.inputs.iter().take(ROWS_MAX).map(public_input).collect(),
             inputs_total: receipt.inputs.len() as u64,
             files: shown
                 .map(|file| PublicFile { path: file.path.clone(), bytes: file.piece.bytes })
@@ -46,6 +47,13 @@ impl ResultContents {
     pub fn is_of_kmers(&self) -> bool {
         self.0.program == "tidewater"
     }
+}
+
+/// The receipt of a job from before format 8 has whole paths.
+fn public_input(file: &InputSummary) -> InputSummary {
+    let mut shown = file.shown();
+    shown.name = without_folders(&shown.name).into();
+    shown
 }
 
 /// Names are looked up afresh, so that a volunteer who asks to be anonymous is so on every page.

@@ -241,7 +241,7 @@ fn sample_field(
     let column = &memory[within(memory, column, column_bytes.into())?];
     let missing = || {
         rejected(format!(
-            "asked for \"{}\" of sample {sample}, which the job does not have",
+            "asked for \"{}\" of sample {sample}, which the job does not have. It has only the columns that the pipeline's file lists in `columns`",
             printable(column)
         ))
     };

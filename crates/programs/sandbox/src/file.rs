@@ -77,6 +77,9 @@ struct PipelineDocument {
     /// For the stages that have none of their own.
     #[serde(default)]
     params: String,
+    /// The sheet's columns that kernels and seals read. Volunteers get only these, the names, and those that a command names.
+    #[serde(default)]
+    columns: Vec<String>,
     stage: Vec<Spanned<StageEntry>>,
 }
 
@@ -223,7 +226,8 @@ impl PipelineParser<'_> {
         let document: PipelineDocument = toml::from_str(self.text)
             .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
         let entries = self.chain(&document.stage)?;
-        let (input, table) = &self.input(&document, &entries, samples)?;
+        let (input, table) = self.input(&document, &entries, samples)?;
+        let input = &input;
         let sample_count = table.as_ref().map_or(0, |table| table.samples.len() as u32);
 
         let columns = table.as_ref().map_or(&[][..], |table| &table.columns);
@@ -232,6 +236,10 @@ impl PipelineParser<'_> {
             meaning::check(&stages[..at], entry.get_ref(), input.split != RecordSplit::None, columns)
                 .map_err(|cause| self.refuse_stage(entry, cause))?;
         }
+
+        let shared =
+            meaning::shared_columns(&document.columns, &stages, columns).map_err(|it| self.refuse(it))?;
+        let table = table.map(|table| table.with_only(&shared));
 
         let mut attachments = Attachments { stored, ..Attachments::default() };
         let kernel = |(at, entry): (usize, &&Spanned<StageEntry>)| {

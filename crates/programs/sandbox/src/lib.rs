@@ -54,7 +54,7 @@ pub use address_space::address_limit;
 pub use check::{SealFlaw, Share, StageReport, check};
 pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};
-pub use params::{NAME, PART_BYTES_MAX, VERSION};
+pub use params::{NAME, PART_BYTES_MAX, VERSION, side_paths};
 pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
 pub use samples::sheet::{SampleSheet, Samples, beside as beside_sheet};

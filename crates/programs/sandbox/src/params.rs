@@ -174,6 +174,13 @@ impl SealKind {
     }
 }
 
+/// The paths at which a program's commands find their side inputs. They are as the pipeline's file gives them.
+pub fn side_paths(program: &ProgramRef) -> Vec<String> {
+    let kernels =
+        serde_json::from_str::<SandboxParams>(&program.params).into_iter().flat_map(|it| it.kernels);
+    kernels.filter_map(|kernel| kernel.command).flat_map(|command| command.side_paths.clone()).collect()
+}
+
 impl SandboxParams {
     pub fn program(&self, attachments: Vec<PieceRef>) -> ProgramRef {
         let params = serde_json::to_string(self).expect("parameters always serialize");

@@ -10,7 +10,7 @@
 pub mod sheet;
 mod table;
 
-use std::io::Read;
+use std::{collections::BTreeSet, io::Read};
 
 use assay_commitment::Piece;
 use assay_program::Fault;
@@ -27,7 +27,7 @@ const TABLE_BYTES_MAX: u64 = 4 << 20;
 const COLUMNS_MAX: usize = 64;
 const FIELD_BYTES_MAX: usize = 1024;
 
-/// A sample sheet without its paths, which are no business of volunteers.
+/// What volunteers get of a sample sheet: never its paths, and only the columns that the pipeline asks for.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SampleTable {
@@ -45,6 +45,15 @@ pub struct Sample {
 }
 
 impl SampleTable {
+    pub fn with_only(self, shared: &BTreeSet<&str>) -> Self {
+        let narrow = |fields: &[String]| {
+            let kept = self.columns.iter().zip(fields).filter(|(column, _)| shared.contains(column.as_str()));
+            kept.map(|(_, field)| field.clone()).collect()
+        };
+        let samples = self.samples.iter().map(|it| Sample { fields: narrow(&it.fields), files: it.files });
+        Self { columns: narrow(&self.columns), samples: samples.collect() }
+    }
+
     pub fn encode(&self) -> Result<Piece, String> {
         let piece = Piece::from_bytes(serde_json::to_vec(self).expect("a table always serializes"));
         Self::check_size(&piece).and_then(|()| self.check()).map(|()| piece)

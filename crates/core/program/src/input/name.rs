@@ -16,6 +16,15 @@ pub fn shown_name(name: &str) -> String {
     shown.replace(char::is_control, " ")
 }
 
+/// A local file's name alone, since its folders may name a person or a study. A URL, or a file of a result, stays whole.
+///
+/// Receipts are made with it, so what it returns must never change.
+pub fn without_folders(name: &str) -> &str {
+    let is_url =
+        name.split_once("://").is_some_and(|(scheme, _)| scheme.bytes().all(|it| it.is_ascii_alphanumeric()));
+    if is_url || name.starts_with("job:") { name } else { name.rsplit(['/', '\\']).next().unwrap_or(name) }
+}
+
 /// The name for a message that refuses it. That may be a mistyped URL, in which there is no telling where the password ends.
 pub fn refused_name(name: &str) -> String {
     let (is_url, rest) = match name.split_once("://") {

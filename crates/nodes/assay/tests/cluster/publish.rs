@@ -61,6 +61,10 @@ fn a_stranger_gets_and_verifies_a_published_result_and_learns_nothing_of_other_j
     let describe = || serde_json::from_slice::<PublicResult>(&get(&api[1], job, "").1).unwrap();
     let page = describe();
     assert!(page.root == reads.root && page.inputs[0].sha256.is_some());
+    let folder = reads.file.parent().unwrap().file_name().unwrap().to_str().unwrap();
+    for route in ["", "/receipt", "/receipt.json"] {
+        assert!(!String::from_utf8_lossy(&get(&api[1], job, route).1).contains(folder), "{route}");
+    }
     assert_eq!(page.points, page.contributors.iter().map(|contributor| contributor.points).sum::<u64>());
     run(&cluster, &format!("account edit {} --anonymous", page.contributors[0].name.as_ref().unwrap()));
     assert_eq!(describe().contributors[0].name, None);

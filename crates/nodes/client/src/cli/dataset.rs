@@ -43,8 +43,16 @@ impl RoomArgs {
             keep_input: self.keep_input,
             declared_bytes: self.input_size.map(|size| size.0).filter(|&bytes| bytes > 0),
             result_bytes: self.result_size.map(|size| size.0),
+            assume_sound: false,
         }
     }
+}
+
+#[derive(clap::Args)]
+pub struct SoundArgs {
+    /// State that stored input which release 0.5.0 or earlier may have misread is sound. The status and the receipt record that
+    #[arg(long)]
+    pub assume_sound: bool,
 }
 
 impl Command {

@@ -1,6 +1,7 @@
 //! `assay job publish` and `unpublish`.
 
-use assay_api::NewPublication;
+use assay_api::{NewPublication, Receipt};
+use assay_program::{shown_name, without_folders};
 use serde_json::json;
 
 use super::output::Printer;
@@ -21,14 +22,26 @@ pub struct Publish {
 impl Publish {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let Self { job, title, description } = self;
-        let page = client
-            .publish(client.resolve_to_change(&job).await?, &NewPublication { title, description })
-            .await?;
+        let id = client.resolve_to_change(&job).await?;
+        let page = client.publish(id, &NewPublication { title, description }).await?;
         eprintln!(
             "Anybody can now download this result, and see the names of its input files. It does not expire."
         );
+        if let Some(path) = local_path_in(client.receipt(id).await?.receipt) {
+            eprintln!(
+                "warning: its signed receipt is public too, and has local folders, as in {}. If those are private, run `assay job \
+                 unpublish {id}`, and submit the job again, with any side inputs beside the pipeline's file.",
+                shown_name(&path)
+            );
+        }
         output.print(&page, page.url.clone())
     }
+}
+
+/// The receipt of a job from before format 8 has its files' folders. Any has the paths at which a command opens its side inputs.
+fn local_path_in(mut receipt: Receipt) -> Option<String> {
+    let side_paths = assay_sandbox::side_paths(&receipt.program);
+    receipt.file_names_mut().map(std::mem::take).chain(side_paths).find(|name| without_folders(name) != name)
 }
 
 pub(super) async fn unpublish(client: &Client, job: &str, output: Printer) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use assay_api::numeric_params;
+use assay_api::{RemainingRisk, numeric_params};
 use assay_dataflow::Risk;
 use assay_tidewater::Resources;
 use bytesize::ByteSize;
@@ -111,6 +111,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
         "grid_key": grid_key, "pinned": pinned.is_some(),
         "params": numeric_params(&signed.receipt.program), "inputs": signed.receipt.inputs,
         "inputs_checked": false,
+        "stated_sound": signed.receipt.risk.assumptions.iter().any(|it| it == RemainingRisk::STATED_SOUND),
         "files": verified.files, "complete": verified.files == signed.files.len(),
     });
     output.print(&verdict, show::receipt(&verified))

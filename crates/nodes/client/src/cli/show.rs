@@ -8,7 +8,7 @@ use std::{
 use assay_api::{
     Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Evidence, Explanation, Fleet, FleetReach,
     HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
-    PendingRequest, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    PendingRequest, RemainingRisk, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
@@ -144,6 +144,9 @@ pub fn status(status: &JobStatus) -> String {
     }
     if !status.parents.is_empty() {
         about += &format!("\nreads\t{}", count(status.parents.len() as u64, "earlier result"));
+    }
+    if status.stated_sound {
+        about += &format!("\nassumes\t{}", RemainingRisk::STATED_SOUND);
     }
     if status.collusion_risk > 0.0 {
         about += &format!("\nrisk of collusion\t{}", risk::chance(status.collusion_risk));

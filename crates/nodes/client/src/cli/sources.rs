@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::{
     connect::GridArgs,
-    dataset::{self, RoomArgs},
+    dataset::{self, RoomArgs, SoundArgs},
     given::GivenInput,
     output::{Printer, bytes_bar, interruptible},
     submit_args::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
@@ -55,6 +55,8 @@ pub enum Command {
         name: Option<String>,
         #[command(flatten)]
         repeats: RepeatArgs,
+        #[command(flatten)]
+        sound: SoundArgs,
     },
 }
 
@@ -86,9 +88,10 @@ impl Command {
                 added?;
                 output.print(&json!({ "id": id, "source": source }), format!("Source {source} is saved."))
             }
-            Self::Close { id, name, repeats } => {
+            Self::Close { id, name, repeats, sound } => {
                 let client = grid.connect()?;
-                let mut closing = pin!(client.close_sources(id, name, repeats.allow_repeats));
+                let mut closing =
+                    pin!(client.close_sources(id, name, repeats.allow_repeats, sound.assume_sound));
                 match timeout(SOURCE_SILENCE_MAX, &mut closing).await {
                     Ok(closed) => closed?,
                     Err(_) => {

@@ -14,7 +14,7 @@ use clap::{builder::Resettable, value_parser};
 use super::{
     UsageError,
     connect::GridArgs,
-    dataset::RoomArgs,
+    dataset::{RoomArgs, SoundArgs},
     output::{Printer, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, SheetArgs},
     risk::{Inherited, RiskArgs},
@@ -23,7 +23,7 @@ use super::{
     wait::{ensure_finalized, wait},
 };
 use crate::{
-    Client, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, repeats::SheetWatch,
+    Client, JobPlanner, JobRequest, RoomOptions, TidewaterPlanner, UnfinishedUpload, repeats::SheetWatch,
     submit::is_outage,
 };
 
@@ -69,6 +69,8 @@ pub struct Submit {
     read_args: ReadArgs,
     #[command(flatten)]
     room: RoomArgs,
+    #[command(flatten)]
+    sound: SoundArgs,
     /// Tasks that cut reads into k-mers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     mappers: Option<u32>,
@@ -159,7 +161,7 @@ impl Submit {
                 plan,
                 input,
                 datasets: given.included,
-                room: self.room.options(),
+                room: RoomOptions { assume_sound: self.sound.assume_sound, ..self.room.options() },
                 key,
                 options: self.read_args.options(),
                 name,

@@ -155,18 +155,3 @@ fn other_parts(key: &str, job: JobId) -> anyhow::Error {
     );
     anyhow::Error::from(Error::from(Cause::Conflict.because(message))).context(MayBeMisread(doubt(key, job)))
 }
-
-pub(crate) fn warn_of_older_datasets(request: &JobRequest, progress: &ProgressBar) {
-    for contents in request.all_datasets().into_iter().filter(|it| !it.read_as_today) {
-        warn_of_older_reader(&format!("dataset {}", contents.dataset.id), progress);
-    }
-}
-
-/// No misreading can be seen in stored parts. Nor can they be refused, since most are sound.
-pub(crate) fn warn_of_older_reader(input: &str, progress: &ProgressBar) {
-    let warning = format!(
-        "{input} may have been read by release 0.5.0 or earlier. If so, and if it was FASTA with comment lines, or Phred+64 \
-         under --min-quality, this job's result is wrong: submit its files again"
-    );
-    warn(progress, &warning);
-}

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use assay_api::{Explanation, HeldBack, Limit, RemainingRisk, StageActivity, StageTaint, Taint};
+use assay_api::{Explanation, HeldBack, Limit, StageActivity, StageTaint, Taint};
 use assay_commitment::NodeId;
 use assay_dashboard::limit_of_wait;
 use assay_dataflow::{ProofMethod, Stage};
@@ -42,7 +42,7 @@ pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
     };
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
     let ancestors = report::ancestors(ledger, job);
-    let risk = RemainingRisk::of(&job.pipeline).inheriting(&ancestors);
+    let risk = report::risk(ledger, job, &ancestors);
     let held_back = job.ending.is_none().then(|| held_back(ledger, job, shared)).flatten();
     Explanation {
         headline,

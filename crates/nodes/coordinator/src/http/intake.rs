@@ -22,7 +22,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, dataset_pass, datasets, older_clients, refused, stored,
+    check_name, dataset_pass, datasets, doubted_inputs, older_clients, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -52,6 +52,7 @@ pub async fn open(
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
     let (copied, input_version) = (room.copied_datasets.clone(), room.input_version);
+    let assume_sound = room.assume_sound;
     let repeated =
         room.repeats_job.filter(|&id| submitter.ledger.id_of_key(&submitter.name, &key) == Some(id));
     let repeated = repeated.and_then(|id| submitter.ledger.job(id)).filter(|job| job.dataset.is_some());
@@ -77,6 +78,7 @@ pub async fn open(
         (terms.keeps_input, datasets::file_count(&submitter.ledger, &terms.datasets));
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
     let named = [&terms.datasets[..], &copied].concat();
+    let is_stated = doubted_inputs::check_datasets(&submitter.ledger, &named, assume_sound)?;
     let begun = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await;
     if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Full) {
         dataset_pass::renew_while_waiting(&shared, &submitter, &named).await;
@@ -87,6 +89,9 @@ pub async fn open(
     let Outcome::Opened(id) = begun? else {
         return Err(try_again());
     };
+    if is_stated {
+        doubted_inputs::state_sound(&shared, &submitter, id).await?;
+    }
     if !copied.is_empty() && submitter.ledger.format() >= 6 {
         submitter.untagged().order(&shared, Action::NoteCopied(id, copied)).await?;
     }
@@ -290,6 +295,7 @@ pub(super) async fn acknowledge(
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
+    doubted_inputs::check_upload(&submitter.ledger, id)?;
     if !submitter.ledger.has_room_for_parents(&submission) {
         return Err(invalid(
             "the grid has no room to record so many parents; read fewer jobs' results at once",

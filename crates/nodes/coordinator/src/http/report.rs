@@ -10,6 +10,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+use assay_program::without_folders;
 use assay_protocol::ProgramVersion;
 
 use crate::shared::{Shared, View, unix_time};
@@ -46,6 +47,7 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         },
         parents: shared.replica.peek(|ledger| ledger.parents(job.id)),
         collusion_risk: shared.replica.peek(|ledger| ledger.collusion_risk(job)),
+        stated_sound: shared.replica.peek(|ledger| ledger.is_stated_sound(job.id)),
         submitted_at: job.submitted,
         progress: progress(job.progress),
         stages: stages.collect(),
@@ -174,7 +176,7 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
     let convictions = job.taints.iter().map(|taint| evidence(&ledger.convictions()[taint.conviction]));
     let ancestors =
         if ledger.has_receipt_without_ancestors(job.id) { Vec::new() } else { ancestors(ledger, job) };
-    let receipt = Receipt {
+    let mut receipt = Receipt {
         format: Receipt::format_for(&ancestors),
         job: job.id,
         root,
@@ -184,10 +186,20 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
         inputs: job.inputs.to_vec(),
         input_root: job.input.hash,
         stages: StageProof::of(&job.pipeline),
-        risk: RemainingRisk::of(&job.pipeline).inheriting(&ancestors),
+        risk: risk(ledger, job, &ancestors),
         convictions: convictions.collect(),
     };
+    // The same bytes are served to the public if the job is ever published.
+    if !ledger.receipt_has_folders(job) {
+        receipt.file_names_mut().for_each(|name| *name = without_folders(name).into());
+    }
     (receipt, ancestors)
+}
+
+pub fn risk(ledger: &Ledger, job: &Job, ancestors: &[Ancestor]) -> RemainingRisk {
+    let mut risk = RemainingRisk::of(&job.pipeline).inheriting(ancestors);
+    risk.assumptions.extend(ledger.is_stated_sound(job.id).then(|| RemainingRisk::STATED_SOUND.into()));
+    risk
 }
 
 pub fn ancestors(ledger: &Ledger, job: &Job) -> Vec<Ancestor> {

@@ -20,6 +20,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
+    doubted_inputs,
     intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, no_upload, note_in_use},
     older_clients, refused, stored,
 };
@@ -152,7 +153,7 @@ pub async fn close(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(Closing { mut pipeline, parts, name, allow_repeats }): Json<Closing>,
+    Json(Closing { mut pipeline, parts, name, allow_repeats, assume_sound }): Json<Closing>,
 ) -> JsonReply<Acknowledged> {
     submitter.may_change(id)?;
     if submitter.ledger.job(id).is_some() {
@@ -172,6 +173,7 @@ pub async fn close(
         let mut seen = SeenSources::default();
         finished(upload).try_for_each(|(index, source)| seen.add(index, source))?;
     }
+    doubted_inputs::check_sources(&shared, &submitter, id, assume_sound).await?;
     let inputs = finished(upload).flat_map(|(_, source)| &source.inputs).map(InputSummary::shown).collect();
     let (audits, program_files) = (shared.config.apply_assurance(&mut pipeline), Vec::new());
     let at = unix_time();

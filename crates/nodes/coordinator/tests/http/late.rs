@@ -169,7 +169,7 @@ async fn a_correction_that_repeats_one_limit_and_changes_another_is_not_undone()
 async fn a_late_cancellation_ends_no_job_that_was_closed_again_after_it() {
     let grid = Grid::start().await;
     let job = grid.job("key").await;
-    let close_again = async { grid.root.close_sources(job, None, false).await.unwrap() };
+    let close_again = async { grid.root.close_sources(job, None, false, false).await.unwrap() };
     assert_eq!(
         cause(overtake(&grid, async |it| it.cancel(job).await, close_again).await),
         Some(Cause::Outdated)

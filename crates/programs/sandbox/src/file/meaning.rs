@@ -28,6 +28,23 @@ pub(super) fn check(
     stage.files.iter().try_for_each(|template| check_can_be_saved(template))
 }
 
+/// The columns that volunteers get: the samples' names, those that the file has `listed`, and those that fill in a command.
+pub(super) fn shared_columns<'a>(
+    listed: &'a [String],
+    stages: &[&'a StageEntry],
+    columns: &[String],
+) -> Result<BTreeSet<&'a str>, String> {
+    if let Some(missing) = listed.iter().find(|column| !columns.contains(column)) {
+        return Err(format!(
+            "`columns` lists \"{missing}\"; give --samples a sheet with that column, which cannot be its files'"
+        ));
+    }
+    let arguments =
+        stages.iter().filter(|stage| stage.is_per_sample()).flat_map(|it| it.command.iter().skip(1));
+    let named = arguments.flat_map(|argument| words_in_braces(argument));
+    Ok(listed.iter().map(String::as_str).chain(named).chain([samples::NAME]).collect())
+}
+
 /// A column of mates under another heading would be left out in silence. It differs from one of references in having no use.
 pub(super) fn check_no_file_is_left_out(sheet: &SampleSheet, stages: &[&StageEntry]) -> Result<(), String> {
     let arguments = stages.iter().flat_map(|stage| stage.command.iter().skip(1));

@@ -170,3 +170,40 @@ fn a_part_with_a_false_label_is_rejected() {
         assert_rejected(run_in(1 << 30, user(), &[part]), "a part of no sample");
     }
 }
+
+#[test]
+fn volunteers_get_only_the_columns_that_are_listed_or_that_a_command_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name: &str| dir.path().join(name);
+    fs::write(path("sheet"), "patient,sample,site,heat\nCOHORT-1,ann,north,280").unwrap();
+    let field = r#"(import "assay" "sample_field" (func $field (param i32 i32 i32 i32 i32) (result i32)))
+        (data (i32.const 900) "site")"#;
+    let body = "(call $write (i32.const 0) (i32.const 0) (call $field (i32.const 0) (i32.const 900) (i32.const 4) (i32.const 0) (i32.const 99)))";
+    fs::write(path("m.wasm"), module(body, field)).unwrap();
+    fs::write(
+        path("c.wasm"),
+        wat::parse_str(r#"(module (memory (export "memory") 1) (func (export "_start")))"#).unwrap(),
+    )
+    .unwrap();
+    let read = |top: &str, code: &str| {
+        let stage = format!("{{ name = 'run', {code}, tasks = 'samples', files = ['{{}}'] }}");
+        fs::write(path("p.toml"), format!("{top}\nstage = [{stage}]")).unwrap();
+        let sheet = SampleSheet::read(&path("sheet")).unwrap();
+        UserPipeline::read_for(&path("p.toml"), Risk::default(), Samples::Sheet(&sheet))
+    };
+    let (kernel, listed) = ("module = 'm.wasm'", "columns = ['site']");
+    for (top, code, fields) in [
+        ("", kernel, r#"["ann"]"#),
+        (listed, kernel, r#"["ann","north"]"#),
+        ("", "command = ['c.wasm', '-t{heat}']", r#"["ann","280"]"#),
+    ] {
+        let table = read(top, code).unwrap().attachments.last().unwrap().to_bytes().unwrap();
+        let table = String::from_utf8_lossy(&table);
+        assert!(table.contains(fields) && !table.contains("patient"), "{table}");
+    }
+    let run = |top| reference(&Sandbox::default(), &read(top, kernel).unwrap(), &[], &path("out"), 1);
+    assert!(run("").unwrap_err().to_string().contains("asked for \"site\" of sample 0"));
+    run(listed).unwrap();
+    assert_eq!(fs::read_to_string(path("out/0000000")).unwrap(), "north");
+    assert!(read("columns = ['sight']", kernel).err().unwrap().cause.contains("lists \"sight\""));
+}

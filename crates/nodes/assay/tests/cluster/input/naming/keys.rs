@@ -159,16 +159,15 @@ fn equal_files_find_no_job_that_an_earlier_release_may_have_read_otherwise() {
 
     let old = scene.run("assay job open --key old --sources 1 --keep-input");
     take_up_as_0_5_0(&scene.cluster, &old);
-    scene.run(&format!("assay job add {old} --source 0 noted.fa && assay job close {old}"));
+    scene.run(&format!("assay job add {old} --source 0 noted.fa && assay job close --assume-sound {old}"));
     // Today's reader has cut this one, so the file gives its parts.
     assert_eq!(scene.run("assay job submit --key old noted.fa"), old);
 
     let dataset = format!("dataset:{}", scene.cluster.wait(old.parse().unwrap()).unwrap().dataset.unwrap());
-    let joined = scene.keep(&format!("--key joined {dataset} a.fq"));
+    let joined = scene.keep(&format!("--key joined --assume-sound {dataset} a.fq"));
     scene.expect_refusal("--key joined noted.fa a.fq", "they give other parts today");
     for (dataset, is_doubted) in [(dataset, true), (joined, true), (scene.keep("noted.fa"), false)] {
-        let said = scene.run(&format!("assay job submit {dataset} 2>&1"));
-        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{said}");
+        assert_eq!(needs_statement(&scene, &format!("assay job submit {dataset}")), is_doubted);
     }
 }
 
@@ -302,20 +301,35 @@ fn a_sample_with_a_list_has_one_job_of_the_files_beside_its_sheet() {
 }
 
 #[test]
-fn closing_a_job_warns_of_sources_that_an_earlier_release_may_have_read() {
+fn sources_that_an_earlier_release_may_have_read_need_a_statement() {
     let scene = Scene::new(1);
     for is_doubted in [true, false] {
         let id = scene.run("assay job open --sources 1");
         if is_doubted {
             take_up_as_0_5_0(&scene.cluster, &id);
         }
-        let said = scene.run(&format!("assay job add {id} --source 0 a.fq && assay job close {id} 2>&1"));
-        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{said}");
+        scene.run(&format!("assay job add {id} --source 0 a.fq"));
+        assert_eq!(needs_statement(&scene, &format!("assay job close {id}")), is_doubted);
     }
 }
 
+/// Whether the grid refuses the command without `--assume-sound`. Exactly then must the job's status and receipt say so with it.
+fn needs_statement(scene: &Scene, command: &str) -> bool {
+    let refusal = scene.bash(command).succeed().err().map(|it| it.to_string());
+    assert!(refusal.iter().all(|it| it.contains("may have been read by release 0.5.0")), "{refusal:?}");
+    let id = scene.run(&format!("{command} --assume-sound"));
+    assert_eq!(scene.cluster.wait(id.parse().unwrap()).unwrap().stated_sound, refusal.is_some());
+    for report in [
+        format!("assay job status {id}"),
+        format!("assay job fetch {id} --out {id} && assay result verify {id}"),
+    ] {
+        assert_eq!(scene.run(&report).contains("A submitter has stated so"), refusal.is_some(), "{report}");
+    }
+    refusal.is_some()
+}
+
 #[test]
-fn a_pipeline_is_warned_of_a_doubted_dataset_and_of_any_copy_of_it() {
+fn a_pipeline_needs_a_statement_for_a_doubted_dataset_and_for_any_copy_of_it() {
     let scene = Scene::new(1);
     let piped = "assay job submit --key old --keep-input --wait --pipeline show -";
     scene.bash(&format!("head -n 2 a.fq | {piped}")).succeed().unwrap_err();
@@ -329,10 +343,14 @@ fn a_pipeline_is_warned_of_a_doubted_dataset_and_of_any_copy_of_it() {
     scene.run(&format!("cat a.fq | {piped}"));
     let old = format!("dataset:{}", scene.cluster.status(upload).unwrap().dataset.unwrap());
     let beside = format!("{old} b.fq");
-    let [copy, new] = [&beside, "c.fq"].map(|input| scene.keep(&format!("--pipeline show {input}")));
+    let [copy, new] =
+        [&beside, "c.fq"].map(|input| scene.keep(&format!("--assume-sound --pipeline show {input}")));
     for (input, is_doubted) in [(old, true), (beside, true), (copy, true), (new, false)] {
-        let said = scene.run(&format!("assay job submit --pipeline show {input} 2>&1"));
-        assert_eq!(said.contains("may have been read by release 0.5.0"), is_doubted, "{input}: {said}");
+        assert_eq!(
+            needs_statement(&scene, &format!("assay job submit --pipeline show {input}")),
+            is_doubted,
+            "{input}"
+        );
     }
 }
 
