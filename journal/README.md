@@ -39,7 +39,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 
 1. [A job that has stopped moving is made to move](standstills.md). [Caps follow what the leader assigned](caps-follow-assignments.md), and [a reader that fetches from nobody loses its vote](cut-off-readers.md).
 2. [Room that is granted is really there](real-room.md), [surplus copies are shed](shedding-surplus-copies.md), and [the door has a queue](door-queue.md). That took [a new format](format-6.md).
-3. [A whole restore goes back to the first host's ledger](restore-point.md).
+3. [A whole restore goes back to the first host's ledger](restore-point.md), and [a backup is complete when its files have been counted](complete-backups.md).
 4. [Release builds check for overflows](overflow-checks.md).
 
 [Our worst guesses](wrong-guesses.md) had one thing in common. Each bug that was found has a file in [`bugs/`](bugs/README.md). Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).

@@ -6,3 +6,4 @@
 - **Fix:** A notary's folder has the file `CATCHING-UP` from each start, and in each backup, until the notary has copied what it lacks or is full. `backup-host` waits for that too.
 - **Test:** `a_restored_store_is_not_saved_until_it_has_caught_up`.
 - **Cost:** A notary that was stopped before it had caught up must be started before its host can be saved. Since [a later fix](backup-of-a-cold-restored-store.md), every one must.
+- **Since then:** [A count of what was really saved](../complete-backups.md) has replaced this fix, and its test.

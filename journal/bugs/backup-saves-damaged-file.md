@@ -7,3 +7,4 @@
   Hashing files as they are copied would be cheaper. But it misses a file that has vanished, and would refuse a backup for damaged garbage, or for a copy that another host's file has whole.
 - **Test:** `a_backup_of_disks_fails_once_the_last_copy_of_a_file_has_rotted`.
 - **Cost:** The share is read twice. While a job has lost data, no backup can be made until its files are restored or it is deleted.
+- **Since then:** [A count of what was really saved](../complete-backups.md) has replaced this fix, and its test.

@@ -8,3 +8,4 @@
 - **Test:** `a_full_disk_counts_as_refilled_only_if_it_is_older_than_the_backup_and_nothing_is_lost`; [`full-hosts-restored-in-one-backup`](../../tests/known-bugs/full-hosts-restored-in-one-backup), by hand.
   `small-disk-backup.sh` had waited for `CATCHING-UP` to go, which was this bug. It now waits for `backup-host` to refuse, and demands both marks.
 - **Cost:** If a notary that is too full for its share restarts during a backup, before it is saved, that backup must be abandoned. The refusal says so. No independent check has attacked this fix.
+- **Since then:** [A count of what was really saved](../complete-backups.md) has replaced this fix, and its test.

@@ -6,3 +6,4 @@
 - **Fix:** It keeps `CATCHING-UP`, and surveys again, until it has listed every notary that is not written off. It is ready meanwhile.
 - **Test:** `a_notary_that_restarts_during_a_backup_is_not_saved_until_it_has_heard_every_other`.
 - **Cost:** Such a notary cannot be saved for up to ten minutes while another is down.
+- **Since then:** [A count of what was really saved](../complete-backups.md) has replaced this fix, and its test.

@@ -8,3 +8,4 @@
   The plain exception was weighed, and is unsafe: host C is saved, A is emptied and fills up, C stands in, and B is emptied and fills up. Each check passes, and no file has what only A and B held.
 - **Test:** `a_new_disk_that_is_too_small_for_its_share_stops_no_later_backup`; `a_full_disk_counts_as_refilled_only_if_it_is_older_than_the_backup_and_nothing_is_lost`.
 - **Cost:** If a disk is emptied during a backup and then cannot hold its share, that backup must be abandoned, and the refusal says so. A notary asks about the open backup once at each start, and four times a second in that state.
+- **Since then:** [A count of what was really saved](../complete-backups.md) has replaced this fix's rule about the disk's age, and its second test.

@@ -9,6 +9,7 @@
 mod answer;
 mod ask;
 mod assignment;
+mod backup;
 mod changes;
 mod failure;
 mod fields;
@@ -35,6 +36,7 @@ pub use ask::{
 pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
 };
+pub use backup::{BackupContents, Need};
 pub use changes::{KeyChain, KeyChange, OldRoster, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
@@ -70,6 +72,10 @@ pub mod coordinator_path {
     pub const INPUT_QUESTION: &str = "/input-question";
     /// Notaries only. Takes a question's number, and a `Result<(), Problem>` that says whether those pieces are stored.
     pub const INPUT_ANSWER: &str = "/input-answer";
+    /// Notaries only. Takes a backup's id, and returns the [`Need`](crate::Need)s of the ledger that is set aside for it, if one is.
+    pub const BACKUP_NEEDS: &str = "/backup-needs";
+    /// Notaries only. Takes a backup's id, and the [`BackupContents`](crate::BackupContents) of the caller's file.
+    pub const BACKUP_CONTENTS: &str = "/backup-contents";
     /// Takes nothing, and returns the [`Roster`](crate::Roster), signed with the grid key. Any key may call it.
     pub const ROSTER: &str = "/roster-2";
     /// The same with an [`OldRoster`](crate::OldRoster).

@@ -58,7 +58,7 @@ pub use status::{
     StatusQuery, numeric_params,
 };
 pub use storage::{
-    Backup, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
+    Backup, BackupCheck, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
 };
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, KeyUse, NewUpload,

@@ -85,6 +85,18 @@ pub struct Backup {
     pub stores_due: Vec<String>,
 }
 
+/// What the hosts have saved for a backup, held against all that its ledgers need.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BackupCheck {
+    /// The backup's.
+    pub id: u64,
+    /// The jobs of whose input or result some object is in no host's file.
+    #[schema(value_type = Vec<String>)]
+    pub jobs_lacking: Vec<assay_dataflow::JobId>,
+    /// Whether the store is in a bucket that every host has left out, so that only the operator's own copy can have those.
+    pub leaves_bucket_out: bool,
+}
+
 /// Names a backup.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BackupId {

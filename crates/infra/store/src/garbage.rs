@@ -3,6 +3,7 @@
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
 //! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized,
 //! and any input that was kept with it, goes only when its job is deleted: see [`crate::finalizations`].
+//! It can also be ahead of the disks, after a restore from copies of different hours. So no input goes until its result has been seen.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -238,6 +239,10 @@ impl Store {
         let Fate::Finalized(record) = ledger.fate(job).await? else { return Ok(()) };
         if record.listing != listing {
             return Err(Error::Unavailable(format!("the result of job {job} has just changed")));
+        }
+        let parts = self.volume.names(job, Kind::Input).await?;
+        if parts.iter().any(|part| !input.contains(&Kind::Input.key(job, part.hash))) {
+            self.check_has_copies(job, &kept).await?;
         }
         let has_older = self.volume.has_other_finalization(record).await?;
         let keep =

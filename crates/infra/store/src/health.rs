@@ -25,8 +25,6 @@ pub struct ShareHealth {
     /// Whether it has yet to read its disk back since it started. A crash or a restore may have damaged any copy, so it
     /// confirms nothing until then.
     pub is_unread: bool,
-    /// Whether it has yet to hear from a notary that may have objects of its share which only the open backup needs.
-    pub may_lack_for_backup: bool,
     /// How many objects it should hold, and has still to copy.
     pub missing_objects: u64,
     /// Their size in all.

@@ -19,7 +19,7 @@ use std::{
 use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
 use assay_https::{Client, Postcard, only_for};
-use assay_protocol::{Member, StorageState, stamp};
+use assay_protocol::{Member, Need, stamp};
 use axum::{Router, routing::post};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{ObjectStoreExt, path::Path as ObjectPath};
@@ -27,7 +27,7 @@ use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
-    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, backup_needs::relied_on,
+    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, backup_needs::objects_of,
     bucket_probe::REACHES_BUCKET, params::SUSPECT_AFTER, volume::Volume, wire::OLD_SETTINGS,
 };
 
@@ -60,10 +60,10 @@ impl Bucket {
     }
 
     /// Gives `save` the path, the size and the bytes of each of the store's objects. Reading a damaged one fails, and so does
-    /// the lack of one that any of these `states` of the jobs relies on. It blocks, so call it through `spawn_blocking`.
+    /// the lack of one that any of these `needs` stands for. It blocks, so call it through `spawn_blocking`.
     pub fn read_all(
         &self,
-        states: &[(JobId, StorageState)],
+        needs: &BTreeSet<Need>,
         mut save: impl FnMut(&str, u64, &mut dyn Read) -> io::Result<()>,
     ) -> io::Result<()> {
         let runtime = Handle::current();
@@ -91,11 +91,12 @@ impl Bucket {
         };
         let mut jobs =
             BTreeMap::from_iter(runtime.block_on(volume.jobs())?.into_iter().map(|job| (job, Vec::new())));
-        states.iter().for_each(|(job, state)| jobs.entry(*job).or_default().push(state));
-        for (job, states) in jobs {
-            let load = async |key| volume.get(key).await?.gather().await;
-            let relied_on: BTreeSet<_> =
-                runtime.block_on(relied_on(job, states, load))?.into_iter().map(Key::path).collect();
+        needs.iter().for_each(|need| jobs.entry(need.job).or_default().push(need));
+        for (job, needs) in jobs {
+            let (load, mut relied_on) = (async |key| volume.get(key).await?.gather().await, BTreeSet::new());
+            for need in needs {
+                relied_on.extend(runtime.block_on(objects_of(need, load))?.into_iter().map(Key::path));
+            }
             let list =
                 || runtime.block_on(volume.paths_in(&job.to_string())).map(|listed| &listed | &relied_on);
             let mut unread = list()?;

@@ -44,6 +44,12 @@ impl Kind {
         Path::from(format!("{job}/{}", self.folder()))
     }
 
+    /// The job and the kind whose [`prefix`](Self::prefix) this is, with a slash at its end.
+    pub(crate) fn of_folder(path: &str) -> Option<(JobId, Self)> {
+        let (job, folder) = path.strip_suffix('/')?.split_once('/')?;
+        Some((job.parse().ok()?, Self::ALL.into_iter().find(|kind| kind.folder() == folder)?))
+    }
+
     fn folder(self) -> &'static str {
         match self {
             Self::Input => "input",
@@ -57,9 +63,9 @@ impl Kind {
 impl Key {
     /// The key whose [`path`](Self::path) this is.
     pub(crate) fn from_path(path: &str) -> Option<Self> {
-        let [job, folder, name] = path.split('/').collect::<Vec<_>>().try_into().ok()?;
-        let kind = Kind::ALL.into_iter().find(|kind| kind.folder() == folder)?;
-        Some(kind.key(job.parse().ok()?, name.parse().ok()?))
+        let (folder, name) = path.split_at(path.rfind('/')? + 1);
+        let (job, kind) = Kind::of_folder(folder)?;
+        Some(kind.key(job, name.parse().ok()?))
     }
 
     pub(crate) fn path(self) -> Path {

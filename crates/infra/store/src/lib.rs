@@ -76,6 +76,7 @@ mod whole_listings;
 mod wire;
 
 pub use assay_protocol::Needed;
+pub use backup_needs::BackupAudit;
 pub use bucket::Bucket;
 pub use departures::OwnFile;
 pub use error::Error;

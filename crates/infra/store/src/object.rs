@@ -126,14 +126,14 @@ pub(crate) fn matches_key(key: Key, stored: &[u8]) -> bool {
 }
 
 /// Hashes an object's stored bytes as they arrive, to compare them with its key.
-struct Verifier {
+pub(crate) struct Verifier {
     /// The name, or as much of a tally's leading checksum as has come.
     expected: Vec<u8>,
     hasher: Box<blake3::Hasher>,
 }
 
 impl Verifier {
-    fn new(key: Key) -> Self {
+    pub fn new(key: Key) -> Self {
         match key.kind {
             Kind::Tally => {
                 Self { expected: Vec::new(), hasher: blake3::Hasher::new_keyed(&key.name.0).into() }
@@ -142,13 +142,13 @@ impl Verifier {
         }
     }
 
-    fn update(&mut self, chunk: &[u8]) {
+    pub fn update(&mut self, chunk: &[u8]) {
         let (checksum, contents) = chunk.split_at(chunk.len().min(CHECKSUM_BYTES - self.expected.len()));
         self.expected.extend_from_slice(checksum);
         self.hasher.update(contents);
     }
 
-    fn passes(&self) -> bool {
+    pub fn passes(&self) -> bool {
         self.expected == Hash::from(self.hasher.finalize()).0
     }
 }

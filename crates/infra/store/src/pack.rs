@@ -87,25 +87,15 @@ impl Pack {
     }
 
     fn scan(&mut self, length: u64, mut file: impl Read + Seek) {
-        let (mut window, mut window_offset) = (Vec::new(), 0);
+        let (mut scanner, mut chunk) = (Scanner::new(self.job, self.kind), Vec::new());
         self.skipped_bytes = length;
         for offset in (0..length).step_by(SCAN_BYTES as usize) {
-            let (carried, is_last) = (window.len(), length - offset <= SCAN_BYTES);
-            window.resize(carried + SCAN_BYTES.min(length - offset) as usize, 0);
-            self.has_unread |= !salvage(&mut file, offset, &mut window[carried..]);
-            let mut at = 0;
-            while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= window.len() {
-                match parse(&window[at..]).filter(|&(name, object)| matches_key(self.key(name), object)) {
-                    Some((name, object)) => {
-                        self.spans.insert(name, RecordSpan::of(object, window_offset + at as u64));
-                        at += HEADER_BYTES + object.len();
-                        self.skipped_bytes -= (HEADER_BYTES + object.len()) as u64;
-                    }
-                    None => at += 1,
-                }
-            }
-            window.drain(..at);
-            window_offset += at as u64;
+            chunk.resize(SCAN_BYTES.min(length - offset) as usize, 0);
+            self.has_unread |= !salvage(&mut file, offset, &mut chunk);
+            scanner.feed(&chunk, length - offset <= SCAN_BYTES, |name, object, record_offset| {
+                self.spans.insert(name, RecordSpan::of(object, record_offset));
+                self.skipped_bytes -= (HEADER_BYTES + object.len()) as u64;
+            });
         }
     }
 
@@ -152,6 +142,8 @@ impl Pack {
     /// Adds objects with one sync. Those that are here already, and still good, take no more room.
     pub fn add(&mut self, mut objects: BTreeMap<Hash, Bytes>) -> io::Result<()> {
         objects.retain(|&name, _| !self.holds(name));
+        // Otherwise a disk that takes writes and fails reads would be given the same objects until it is full.
+        let is_doubted = self.has_unread || objects.keys().any(|name| self.spans.contains_key(name));
         if objects.is_empty() {
             return Ok(());
         }
@@ -159,6 +151,10 @@ impl Pack {
         let start = file.metadata()?.len();
         let names = Vec::from_iter(objects.keys().copied());
         let appended = append(&file, start, objects.into_iter().map(Ok)).and_then(|spans| {
+            if is_doubted {
+                let written = File::open(&self.path)?;
+                spans.iter().try_for_each(|(_, span)| span.read(&written).map(drop))?;
+            }
             if start == 0 || self.spans.is_empty() {
                 sync_folders(&self.path)?;
             }
@@ -225,6 +221,39 @@ impl Pack {
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+}
+
+/// Finds the good records in a pack's bytes, as they come.
+pub(crate) struct Scanner {
+    job: JobId,
+    kind: Kind,
+    /// The bytes that may yet begin a record, and where they lie in the file.
+    window: Vec<u8>,
+    window_offset: u64,
+}
+
+impl Scanner {
+    pub fn new(job: JobId, kind: Kind) -> Self {
+        Self { job, kind, window: Vec::new(), window_offset: 0 }
+    }
+
+    /// Gives `found` the name, the object and the offset of each record that these next `bytes` settle.
+    pub fn feed(&mut self, bytes: &[u8], is_last: bool, mut found: impl FnMut(Hash, &[u8], u64)) {
+        self.window.extend_from_slice(bytes);
+        let is_good = |&(name, object): &_| matches_key(self.kind.key(self.job, name), object);
+        let mut at = 0;
+        while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= self.window.len() {
+            match parse(&self.window[at..]).filter(is_good) {
+                Some((name, object)) => {
+                    found(name, object, self.window_offset + at as u64);
+                    at += HEADER_BYTES + object.len();
+                }
+                None => at += 1,
+            }
+        }
+        self.window.drain(..at);
+        self.window_offset += at as u64;
     }
 }
 

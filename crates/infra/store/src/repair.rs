@@ -94,7 +94,6 @@ impl Store {
             && all_answered
             && all_answer()
             && !survey.may_have_missed_objects;
-        let may_lack_for_backup = survey.may_lack_for_backup || earlier.may_lack_for_backup && !is_whole;
         if !is_confirmed {
             // An earlier loss stays on record until a survey hears from every notary, or the job has no more use for what it lost.
             let is_needed = |job: &JobId| match survey.listed.as_ref().map(|listed| listed.get(job)) {
@@ -112,7 +111,6 @@ impl Store {
             is_checked,
             is_confirmed,
             is_unread: repair_state.is_unread,
-            may_lack_for_backup,
             missing_objects: survey.missing.len() as u64,
             missing_bytes: survey.missing.values().sum(),
             lost,

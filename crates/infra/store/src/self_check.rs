@@ -130,7 +130,7 @@ fn identity(path: &Path) -> Option<FileId> {
 
 impl Store {
     /// The file in a notary's folder that it rewrites twice a second for as long as it runs.
-    pub const PROBE_FILE: &str = "probe";
+    const PROBE_FILE: &str = "probe";
 
     /// Probes the disk that holds the notary's folder `dir`, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
     /// the future is polled. It ends if another disk takes that one's place, and the notary must then start afresh.

@@ -9,6 +9,7 @@ use futures::{StreamExt, future, stream::FuturesUnordered};
 use crate::{
     Error, Kind, Store,
     holdings::{HoldingsQuery, ListScope},
+    horizon::Horizon,
     object::Objects,
     placement::Location,
     wire::OLD_SETTINGS,
@@ -45,6 +46,16 @@ impl Store {
     /// counts if it has the right length.
     pub async fn input_shortfall(&self, job: JobId, parts: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
         self.count_copies(job, Kind::Input, ListScope::Input, parts).await
+    }
+
+    /// Fails unless each of a result's `files` is on some disk now. Every notary asks this, so nothing is read back.
+    pub(crate) async fn check_has_copies(&self, job: JobId, files: &Objects) -> Result<(), Error> {
+        let files = files.iter().map(|(key, &bytes)| PieceRef { hash: key.name, bytes }).collect();
+        let everything = ListScope::Within(Horizon::among(self.me, 1));
+        match self.count_copies(job, Kind::Result, everything, &files).await?.gone.len() {
+            0 => Ok(()),
+            gone => Err(Error::Unavailable(format!("{gone} files of the result of job {job} are not found"))),
+        }
     }
 
     async fn count_copies(

@@ -47,8 +47,6 @@ pub(crate) struct Survey {
     pub lost_while_running: BTreeSet<JobId>,
     /// A silent notary may hold objects of an unfinished job that nobody else knows of.
     pub may_have_missed_objects: bool,
-    /// A silent notary may hold objects that only the open backup needs.
-    pub may_lack_for_backup: bool,
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
     /// Why another notary could not list an ended job, or that a file's only copies cannot be read. The ledger names all that such a job needs, so nothing was overlooked.
@@ -119,9 +117,8 @@ impl Store {
             }
         }
         // Asked last: a job that the ledger no longer listed may have ended during a backup.
-        let health = self.health();
         if !self.peers.is_empty()
-            && (!health.is_caught_up() || health.may_lack_for_backup)
+            && !self.health().is_caught_up()
             && survey.unless_failed(ledger.is_backing_up().await) == Some(true)
         {
             self.survey_for_backup(&mut survey).await;
@@ -155,8 +152,7 @@ impl Store {
     async fn survey_for_backup(&self, survey: &mut Survey) {
         for peer in &self.peers {
             if peer.is_silent() {
-                survey.may_lack_for_backup |= !peer.presence.is_written_off();
-                survey.may_have_missed_objects |= survey.may_lack_for_backup;
+                survey.may_have_missed_objects |= !peer.presence.is_written_off();
                 continue;
             }
             let jobs = survey.unless_failed(peer.jobs().await).unwrap_or_default();

@@ -170,6 +170,10 @@ impl Volume {
                 return Err(full.into());
             }
         }
+        // A disk that could not read the last copy may not read this one, which would be called lost and saved again with no pause.
+        if self.is_corrupt(key) && !self.is_good(key).await? {
+            return Err(Error::not_stored(&key));
+        }
         write.finish();
         self.checklist.forget(key.job);
         self.corrupt.lock().unwrap().remove(&key);

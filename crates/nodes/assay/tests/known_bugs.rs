@@ -269,6 +269,11 @@ fn a_job_that_is_finalized_between_two_hosts_backups_is_restored() {
 }
 
 #[test]
+fn a_pack_that_cannot_be_read_neither_loops_its_job_nor_grows() {
+    play("unreadable-pack-loops-job", None);
+}
+
+#[test]
 fn a_plain_copy_of_an_abandoned_history_replaces_no_ledger() {
     play("abandoned-backup-wins", None);
 }

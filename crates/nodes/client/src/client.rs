@@ -226,6 +226,11 @@ impl Client {
         self.get("/v1/backup").await
     }
 
+    /// What the hosts have saved for the backup that is under way, held against all that it needs.
+    pub async fn check_backup(&self) -> Result<Option<assay_api::BackupCheck>, Error> {
+        self.get("/v1/backup/check").await
+    }
+
     /// Begins a backup under a new id, in place of any that is under way.
     pub async fn begin_backup(&self, id: u64) -> Result<(), Error> {
         self.post_edit("/v1/backup", &assay_api::BackupId { id }).await
@@ -319,7 +324,6 @@ impl Client {
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
         let mut cluster = self.cluster_as_one_sees_it().await?;
         for _ in 1..self.coordinators.known.urls().len() {
-            let is_ready = |node: &NodeHealth| matches!(node.state, NodeState::Ready | NodeState::Leader);
             if cluster.stale && cluster.coordinators.iter().any(is_ready) {
                 self.coordinators.prefer_another();
                 cluster = self.cluster_as_one_sees_it().await?;
@@ -339,7 +343,11 @@ impl Client {
                 node.state = NodeState::Unknown;
             }
         }
-        cluster.store = Some(StoreHealth::sum(cluster.notaries.iter().map(|node| node.store)));
+        let mut store = StoreHealth::sum(cluster.notaries.iter().map(|node| node.store));
+        // What a notary last confirmed was by a ledger that it may no longer reach.
+        store.all_copies &=
+            cluster.coordinators.iter().any(is_ready) && cluster.notaries.iter().all(is_ready);
+        cluster.store = Some(store);
         Ok(cluster)
     }
 
@@ -702,4 +710,8 @@ fn read_certificates(path: &std::path::Path) -> Result<Vec<Certificate>, Error> 
     let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
     let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
     certificates.ok_or_else(|| unusable("it holds no PEM certificate".into()))
+}
+
+fn is_ready(node: &NodeHealth) -> bool {
+    matches!(node.state, NodeState::Ready | NodeState::Leader)
 }

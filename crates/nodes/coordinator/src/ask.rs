@@ -35,6 +35,7 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
     let old_roster = shared.config.grid_key.sign(assay_protocol::OldRoster::from(roster.body.clone()));
     let input_questions = input_question_routes(shared.clone());
+    let backups = crate::backup::contents::routes(shared.clone());
     let respond = async move |caller: Caller, headers: HeaderMap, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
         if let Some(refusal) = crate::incarnation::refusal(&shared, &headers, &ask) {
@@ -52,6 +53,7 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let route = post(respond).layer(DefaultBodyLimit::max(ASK_BYTES_MAX));
     only_for(move |key| requester(&members, key).is_some(), Router::new().route(coordinator_path::ASK, route))
         .merge(input_questions)
+        .merge(backups)
         .route(coordinator_path::ROSTER, post(async move || ([(CONNECTION, "close")], Postcard(roster))))
         .route(
             coordinator_path::OLD_ROSTER,

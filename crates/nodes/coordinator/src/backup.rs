@@ -3,8 +3,10 @@
 //! The copy lies in `backup/`, and is what `assay backup-host` saves as this coordinator's folder. It has one more file, which
 //! names the backup. No coordinator starts on it until `assay restore` has renamed that file.
 
+pub(crate) mod contents;
+
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -12,10 +14,9 @@ use std::{
 };
 
 use anyhow::ensure;
-use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
-use assay_protocol::{Member, Roster, StorageState};
+use assay_protocol::{Member, Roster};
 use assay_raft::recovery::LogPosition;
 use tokio::task::spawn_blocking;
 
@@ -36,14 +37,6 @@ const RESTORED_NAME: &str = "RESTORED";
 pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
     let copy = dir.join(COPY_NAME);
     backup_id(&copy.join(ID_NAME)).map(|id| (copy, id))
-}
-
-/// What the store must hold for the ledger that is set aside in `copy`. Release 0.5 did not record it.
-pub fn needs_of_backup(copy: &Path) -> anyhow::Result<Vec<(JobId, StorageState)>> {
-    match fs::read(copy.join(NEEDS_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        bytes => Ok(postcard::from_bytes(&bytes?)?),
-    }
 }
 
 fn backup_id(file: &Path) -> Option<u64> {
@@ -187,10 +180,15 @@ async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
     remove(dir.join(COPY_NAME)).await?;
     remove(draft.clone()).await?;
     tokio::fs::create_dir(&draft).await?;
+    // The copy is of some moment between these two readings, and a job may end meanwhile.
+    let states = |ledger: &Ledger| {
+        BTreeMap::from_iter(ledger.stored_jobs().map(|(job, _)| (job, ledger.storage_state(job))))
+    };
+    let before = shared.replica.peek(|ledger| states(ledger));
     shared.replica.copy_files(draft.clone()).await?;
-    let needs: Vec<_> = shared
-        .replica
-        .peek(|ledger| ledger.stored_jobs().map(|(job, _)| (job, ledger.storage_state(job))).collect());
+    let after = shared.replica.read(|ledger| states(ledger)).await.map_err(io::Error::other)?;
+    let changed = Vec::from_iter(before.into_iter().filter(|(job, state)| after.get(job) != Some(state)));
+    let needs = Vec::from_iter(after.into_iter().chain(changed));
     let (grid, format) = (shared.config.roster.first_key(), shared.replica.peek(|ledger| ledger.format()));
     let incarnation = shared.replica.incarnation().get().cloned();
     let finish = move || {

@@ -151,6 +151,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(admin::recover))
         .routes(routes!(activation::activate))
         .routes(routes!(backup::backup, backup::begin_backup))
+        .routes(routes!(backup::check_backup))
         .routes(routes!(backup::end_backup))
         .routes(routes!(cold_start::confirm))
         .routes(routes!(volunteers::project, volunteers::set_project))

@@ -59,8 +59,7 @@ use tokio::{sync::watch, task::JoinSet};
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
     backup::{
-        SavedLedger, accept_blank, accept_restored, check_ledger_copy, ledger_for_backup, needs_of_backup,
-        was_restored_from,
+        SavedLedger, accept_blank, accept_restored, check_ledger_copy, ledger_for_backup, was_restored_from,
     },
     barred::{BARRED_FILES, keep_barred},
     config::{Config, WebsiteConfig},

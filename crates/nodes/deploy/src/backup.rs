@@ -3,6 +3,8 @@
 //! It holds the ledger as the coordinator set it aside when the backup began, and the notary's store or bucket as it is now. The store
 //! can be read while it is in use: its files never change, a pack only grows, and nothing is deleted during a backup. Only a
 //! migration breaks that, so a store is saved only if it is in the grid's active format throughout.
+//!
+//! No host answers for the whole. Each says which of the needed objects it has really saved, and `end-backup` adds them up.
 
 use std::{
     collections::BTreeSet,
@@ -14,12 +16,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use assay_dataflow::JobId;
 use assay_https::{Asker, Client, OwnIncarnation};
-use assay_protocol::{Ask, Needed, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, StorageState, stamp};
-use assay_store::{Bucket, Store};
+use assay_protocol::{Ask, BackupContents, Need, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, stamp};
+use assay_store::{BackupAudit, Bucket, Store};
 
 use crate::{
+    backup_contents::Coordinators,
     host_settings::{HostSettings, SettingsFiles},
     restore::{NOT_RESTORED, is_foreign, is_restores_own},
     store_watch::StoreWatch,
@@ -29,8 +31,7 @@ const BEGIN: &str = "run `assay cluster begin-backup` first";
 const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
 const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged or missing, keep your earlier backup, and restore the \
      object from it, or delete its job and begin another backup. If you copy the bucket in another way, pass --bucket-is-copied";
-const SHARE_FAILED: &str = "the backup would lack something that the ledger needs. Let the grid settle, and try again. If no notary \
-     has a good copy, keep your earlier backup, and restore the job's files from it, or delete the job and begin another backup";
+const STORE_IN_ARCHIVE: &str = "notary/store";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
@@ -61,13 +62,29 @@ struct BucketOfNotary {
     /// The folder of the notary that is to own its objects.
     dir: PathBuf,
     /// What must be in the copy, whatever the bucket lists.
-    needs: Vec<(JobId, StorageState)>,
+    needs: BTreeSet<Need>,
+}
+
+/// What looks on while a store's folder is copied.
+struct Observers {
+    watch: StoreWatch,
+    audit: Option<BackupAudit>,
+}
+
+impl Observers {
+    /// The audit, and the path within the store, of what has this `name` in the archive.
+    fn audit_of<'a>(&mut self, name: &'a Path) -> Option<(&mut BackupAudit, &'a Path)> {
+        self.audit.as_mut().zip(name.strip_prefix(STORE_IN_ARCHIVE).ok())
+    }
 }
 
 impl BackupHost {
     pub(crate) async fn run(self) -> Result<()> {
         let HostSettings { coordinator, notary } = self.settings.read()?;
-        let asker = notary.as_ref().map(asker_for).transpose()?;
+        let client = notary.as_ref().map(client_for).transpose()?;
+        let asker = notary.as_ref().zip(client.clone()).map(|(notary, client)| {
+            Asker::new(client, notary.roster.coordinators.iter().map(|member| member.peer.clone()))
+        });
 
         let (mut contents, mut open, mut watch) = (Contents::new(), None, StoreWatch::default());
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
@@ -77,7 +94,6 @@ impl BackupHost {
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
             if notary.store.is_none() {
-                await_running(&notary.dir).await?;
                 watch = StoreWatch::begin(&notary.dir.join("store"))?;
             }
             await_share(&notary.dir).await?;
@@ -88,10 +104,6 @@ impl BackupHost {
             // Only its name matters, so any small file will do. It comes first, so that half a backup has it too.
             contents.push((notary.dir.join(kept[0]), Path::new("notary").join(NOT_RESTORED)));
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
-            if notary.store.is_none() {
-                let mark = Path::new("notary").join(assay_notary::Config::CATCHING_UP);
-                contents.push((notary.dir.join(kept[0]), mark));
-            }
         }
         let id = open.map(|open| open.id);
         let ledger_dir = coordinator.filter(|it| !it.roster.is_draining(it.key.id())).map(|it| it.dir);
@@ -109,25 +121,30 @@ impl BackupHost {
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("this coordinator is being retired, and has nothing to save")?;
 
-        let on_disks = notary.clone().filter(|it| it.store.is_none());
-        let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
-        let mut needs = Vec::new();
-        if let Some(asker) = asker.as_ref().filter(|_| on_disks.is_some() || bucket.is_some()) {
-            needs = present_needs(asker).await?;
-            if let Some((copy, _)) = &copy {
-                needs.extend(assay_coordinator::needs_of_backup(copy)?);
+        let coordinators =
+            notary.as_ref().zip(client).map(|(it, client)| Coordinators::new(client, &it.roster, id));
+        let (mut saved, mut audit, mut bucket) = (BackupContents::default(), None, None);
+        if let Some((notary, coordinators)) = notary.zip(coordinators.as_ref()) {
+            let needs = coordinators.needs().await?;
+            saved = BackupContents::lacking(&needs);
+            match notary.store {
+                None => audit = Some(BackupAudit::new(notary.store_on_disks(Store::read_only)?, needs)),
+                Some(_) if self.bucket_is_copied => saved.leaves_bucket_out = true,
+                Some(store) => bucket = Some(BucketOfNotary { bucket: store, dir: notary.dir, needs }),
             }
         }
-        let bucket = bucket.map(|(bucket, dir)| BucketOfNotary { bucket, dir, needs: needs.clone() });
-        let file = self.file.clone();
-        let save = move || (write(&file, &contents, bucket.as_ref(), &mut watch), watch);
-        let (draft, watch) = tokio::task::spawn_blocking(save).await?;
+        let (file, mut observers, has_bucket) =
+            (self.file.clone(), Observers { watch, audit }, bucket.is_some());
+        let save = move || (write(&file, &contents, bucket.as_ref(), &mut observers), observers);
+        let (draft, Observers { watch, audit }) = tokio::task::spawn_blocking(save).await?;
         let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
         watch.check()?;
-        let share = match on_disks {
-            Some(notary) => notary.store_on_disks(Store::read_only)?.check_share_for_backup(&needs).await,
-            None => Ok(()),
-        };
+        match audit {
+            Some(audit) => saved = audit.contents(),
+            // Its reading fails for any needed object that it does not find whole.
+            None if has_bucket => saved.note_all(),
+            None => {}
+        }
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
         ensure!(ledger() == copy, overtaken);
@@ -139,13 +156,13 @@ impl BackupHost {
                 "a new format has been activated meanwhile. {AFTER_MIGRATION}"
             );
         }
-        share.context(SHARE_FAILED)?;
         match draft {
             Some(draft) => keep(draft, &self.file),
             None => Ok(end_archive(io::stdout())?),
         }
         .with_context(|| format!("cannot write {}", self.file.display()))?;
-        if let Some(asker) = &asker {
+        if let Some((asker, coordinators)) = asker.as_ref().zip(coordinators) {
+            coordinators.tell(&saved).await.context("the file does not count: delete it, and try again")?;
             ensure!(asker.ask(&Ask::BackedUp(id)).await? == Reply::BackedUp(true), overtaken);
         }
         eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
@@ -153,30 +170,8 @@ impl BackupHost {
     }
 }
 
-fn asker_for(notary: &assay_notary::Config) -> Result<Asker> {
-    let client =
-        Client::new(&notary.key, Default::default()).in_incarnation(OwnIncarnation::of(&notary.dir, true)?);
-    Ok(Asker::new(client, notary.roster.coordinators.iter().map(|member| member.peer.clone())))
-}
-
-/// What the ledger relies on now. Nothing is deleted during a backup, so all of it must be there.
-async fn present_needs(asker: &Asker) -> Result<Vec<(JobId, StorageState)>> {
-    let unknown = "cannot ask the coordinators what the store must hold";
-    let Reply::StoredJobs(jobs) = asker.ask(&Ask::StoredJobs).await.context(unknown)? else {
-        bail!("{unknown}: try again")
-    };
-    let mut needs = Vec::new();
-    for (job, needed) in jobs {
-        let state = match needed {
-            Needed::Result { listing } => StorageState::Finalized { listing },
-            _ => match asker.ask(&Ask::Job(job)).await.context(unknown)? {
-                Reply::Job(state) => state,
-                _ => bail!("{unknown}: try again"),
-            },
-        };
-        needs.push((job, state));
-    }
-    Ok(needs)
+fn client_for(notary: &assay_notary::Config) -> Result<Client> {
+    Ok(Client::new(&notary.key, Default::default()).in_incarnation(OwnIncarnation::of(&notary.dir, true)?))
 }
 
 async fn check_store_is_the_grids(notary: &assay_notary::Config, asker: &Asker) -> Result<()> {
@@ -213,46 +208,17 @@ fn check_nothing_is_incoming(notary: &assay_notary::Config) -> Result<()> {
     )
 }
 
-/// A folder that no notary runs in may be an old copy, which nothing marks as one. A notary sets its marks before its first probe.
-async fn await_running(dir: &Path) -> Result<()> {
-    let probed_at = || fs::metadata(dir.join(Store::PROBE_FILE)).and_then(|it| it.modified()).ok();
-    let (deadline, before) = (Instant::now() + REFILL_WAIT, probed_at());
-    while probed_at() == before {
+/// An empty disk would add nothing to the backup, and may be one that is not mounted. A small share is copied within the wait.
+async fn await_share(dir: &Path) -> Result<()> {
+    let (deadline, mark) = (Instant::now() + REFILL_WAIT, dir.join(assay_notary::Config::REFILLING));
+    while mark.try_exists()? {
         ensure!(
             Instant::now() < deadline,
-            "this notary is not running, so it has not caught up as far as anybody knows. Start it, and try again. To back up a \
-             grid that is stopped, use `tar` as docs/backups.md says"
+            "this notary began on an empty disk, or its store was replaced, and it does not have its share yet. Is its disk \
+             mounted? Let the grid settle, and try again. If the status says that data is lost, and you accept that, delete {}",
+            mark.display()
         );
         tokio::time::sleep(LOOK_EVERY).await;
-    }
-    Ok(())
-}
-
-/// The backup relies on each host for its share, as the grid does. A small share is copied within the wait.
-async fn await_share(dir: &Path) -> Result<()> {
-    let deadline = Instant::now() + REFILL_WAIT;
-    for (mark, why) in [
-        (
-            assay_notary::Config::REFILLING,
-            "began on an empty disk, or its store was replaced, and it does not have its share yet. Is its disk mounted? \
-             If it is too full for its share, abandon this backup and begin another.",
-        ),
-        (
-            assay_notary::Config::CATCHING_UP,
-            "has not caught up since it was restarted or restored, for which every notary must be up. \
-             If it is too full for its share, abandon this backup and begin another.",
-        ),
-    ] {
-        let mark = dir.join(mark);
-        while mark.try_exists()? {
-            ensure!(
-                Instant::now() < deadline,
-                "this notary {why} Let the grid settle, and try again. If the status says that data is lost, and you accept \
-                 that, delete {}",
-                mark.display()
-            );
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
     }
     Ok(())
 }
@@ -272,15 +238,15 @@ fn write(
     file: &Path,
     contents: &Contents,
     bucket: Option<&BucketOfNotary>,
-    watch: &mut StoreWatch,
+    observers: &mut Observers,
 ) -> Result<Option<tempfile::NamedTempFile>> {
     if file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
-        return archive(io::stdout(), contents, bucket, watch).map(|()| None);
+        return archive(io::stdout(), contents, bucket, observers).map(|()| None);
     }
     ensure!(!file.try_exists()?, "it exists, and an earlier backup must stay until this one is complete");
     let draft = tempfile::NamedTempFile::new_in(folder_of(file))?;
-    archive(draft.as_file(), contents, bucket, watch)?;
+    archive(draft.as_file(), contents, bucket, observers)?;
     draft.as_file().sync_all()?;
     Ok(Some(draft))
 }
@@ -308,7 +274,7 @@ fn archive(
     to: impl Write,
     contents: &Contents,
     bucket: Option<&BucketOfNotary>,
-    watch: &mut StoreWatch,
+    observers: &mut Observers,
 ) -> Result<()> {
     let mut to = BufWriter::with_capacity(BUFFER_BYTES, to);
     // Dropping the builder would end the archive, also after an error.
@@ -318,8 +284,8 @@ fn archive(
         if let Some((folder, name)) = path.parent().zip(name.parent().filter(|it| *it != Path::new(""))) {
             archive.append_data(&mut header(&fs::metadata(folder)?)?, name, io::empty())?;
         }
-        add(&mut archive, path, name, watch)?;
-        watch.look();
+        add(&mut archive, path, name, observers)?;
+        observers.watch.look();
     }
     if let Some(bucket) = bucket {
         add_bucket(&mut archive, bucket).context(BUCKET_FAILED)?;
@@ -361,7 +327,7 @@ fn add(
     archive: &mut tar::Builder<impl Write>,
     path: &Path,
     name: &Path,
-    watch: &mut StoreWatch,
+    observers: &mut Observers,
 ) -> Result<()> {
     let unreadable = || format!("cannot save {}", path.display());
     let added = match fs::metadata(path) {
@@ -379,11 +345,13 @@ fn add(
                     && !is_restores_own(&entry)
                     && !name.join(&entry).strip_prefix("notary").is_ok_and(is_foreign)
                 {
-                    add(archive, &path.join(&entry), &name.join(&entry), watch)?;
-                    watch.look();
+                    add(archive, &path.join(&entry), &name.join(&entry), observers)?;
+                    observers.watch.look();
                 }
             }
-            return Ok(());
+            let ended = observers.audit_of(name).map_or(Ok(()), |(audit, folder)| audit.end_folder(folder));
+            return ended
+                .with_context(|| format!("cannot read the listing of the result in {}", path.display()));
         }
         found => found.and_then(|_| File::open(path)),
     };
@@ -398,8 +366,13 @@ fn add(
     }
     // A pack may grow meanwhile, or lose a tail that failed to sync. Its reader skips zeros.
     let found = file.metadata()?;
-    let bytes = file.chain(io::repeat(0)).take(found.len());
-    archive.append_data(&mut header(&found)?, name, bytes).with_context(unreadable)
+    let mut bytes = file.chain(io::repeat(0)).take(found.len());
+    let mut write = |bytes: &mut dyn Read| archive.append_data(&mut header(&found)?, name, bytes);
+    match observers.audit_of(name) {
+        Some((audit, path)) => audit.copy(path, bytes, write),
+        None => write(&mut bytes),
+    }
+    .with_context(unreadable)
 }
 
 fn header(file: &fs::Metadata) -> io::Result<tar::Header> {

@@ -7,6 +7,7 @@
 
 mod authority;
 mod backup;
+mod backup_contents;
 mod changes;
 pub mod cli;
 mod draft;

@@ -133,9 +133,6 @@ impl Config {
     /// The file that lies in its folder from when it finds its store empty, or replaced, until it holds its share, or all of that which fits.
     pub const REFILLING: &str = "REFILLING";
 
-    /// The file that lies in its folder from each start on a disk, after its store is replaced, and in each backup, until it has copied what it lacks.
-    pub const CATCHING_UP: &str = "CATCHING-UP";
-
     /// The same, for a grid that has rotated its tally secret.
     pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {
         self.new_tally_secrets = secrets.iter().copied().map(TallySecret).collect();

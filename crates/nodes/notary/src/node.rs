@@ -56,11 +56,6 @@ impl NotaryNode {
         {
             File::create(&refilling).with_context(unusable)?;
         }
-        let catching_up = config.dir.join(Config::CATCHING_UP);
-        if config.store.is_none() {
-            // A notary whose disk is full must still start.
-            File::create(&catching_up).ok();
-        }
         let store = Arc::new(open_store(&config).await?);
         if refilling.try_exists().with_context(unusable)? {
             store.note_refilling();
@@ -121,7 +116,7 @@ impl NotaryNode {
                 kept.keep_store_migrated(),
                 kept.keep_comparing_incarnations(incarnation),
                 kept.keep_measuring(dir),
-                kept.keep_marking(refilling, catching_up),
+                kept.keep_marking(refilling),
                 kept.revoked_tokens.follow(&kept.asker),
                 barred.follow(&kept.asker, &kept.store),
                 kept.keep_looking_for_a_split(),

@@ -351,6 +351,25 @@ async fn a_write_that_fails_or_is_cut_off_leaves_no_partial_file() {
 }
 
 #[tokio::test]
+async fn no_input_is_deleted_until_each_file_of_its_result_has_been_seen() {
+    let cluster = Cluster::of(3);
+    let part = cluster.save_fully(Kind::Input, &piece(2, 100)).await;
+    let [file, _] = health::finalize(&cluster).await;
+    let file = [0, 1, 2].map(|at| cluster.path(at, Kind::Result.key(JOB, file.hash)));
+    let (bytes, holders) = (fs::read(&file[0]).unwrap(), cluster.holders(part));
+    file.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    let collect = async || {
+        for at in 0..3 {
+            cluster.node(at).collect(&*cluster.world).await.ok();
+        }
+        cluster.holders(part)
+    };
+    assert_eq!(collect().await, holders);
+    fs::write(&file[2], bytes).unwrap();
+    assert!(collect().await.is_empty());
+}
+
+#[tokio::test]
 async fn nothing_is_deleted_during_a_backup() {
     let cluster = Cluster::of(1);
     let key = cluster.save_fully(Kind::Input, &piece(1, 100)).await;

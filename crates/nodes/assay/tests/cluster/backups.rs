@@ -1,11 +1,6 @@
 //! The runbook's backup, taken one host at a time on a grid that works, restores every job that was acknowledged before it.
 
-use std::{
-    fs,
-    io::Read,
-    process::{Command, Stdio},
-    time::Duration,
-};
+use std::{fs, io::Read, process::Stdio, time::Duration};
 
 use assay_lab::{
     Cluster, Role, RunToEnd,
@@ -184,55 +179,37 @@ fn disks_that_are_replaced_in_turn_during_a_backup_get_back_what_its_ledger_need
     reads.expect_result(&cluster, job);
 }
 
+/// A folder that is an old copy, of which nothing shows it, stands for every way in which the hosts can come to miss something.
 #[test]
-fn a_restored_store_is_not_saved_until_it_has_caught_up() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
+fn a_backup_is_complete_only_once_the_latest_files_have_all_that_its_ledger_needs() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
+    let dir = cluster.node("notary-0").unwrap().dir.clone();
+    until("the disk to count", TIMEOUT, || Ok((!dir.join("REFILLING").exists()).then_some(()))).unwrap();
     run(&cluster, "cluster begin-backup").unwrap();
-    cluster.destroy("notary-0").unwrap();
-    let archive = cluster.dir().join("host-0.tar");
-    let mut restore = assay().command(["restore", "--this-host", "--notary", "config/notary-0.toml"]);
-    restore.arg(&archive).current_dir(cluster.dir()).succeed().unwrap();
-    fs::remove_file(archive).unwrap();
-    assert!(save_host(&cluster, 0).unwrap_err().contains("has not caught up"));
-    cluster.restart("notary-0").unwrap();
-    save_host(&cluster, 0).unwrap();
-}
-
-#[test]
-fn a_store_from_a_plain_copy_is_not_saved_before_its_notary_has_started() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    let (dir, copy) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("copy"));
-    let is_unmarked =
-        || Ok(["REFILLING", "CATCHING-UP"].iter().all(|it| !dir.join(it).exists()).then_some(()));
-    until("the notary to catch up", TIMEOUT, is_unmarked).unwrap();
     cluster.kill("notary-0");
-    Command::new("cp").arg("-a").arg(&dir).arg(&copy).succeed().unwrap();
-    run(&cluster, "cluster begin-backup").unwrap();
-    cluster.destroy("notary-0").unwrap();
-    fs::rename(copy, dir).unwrap();
-    assert!(save_host(&cluster, 0).is_err(), "the old store was saved");
-    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    let (folder, aside) = (dir.join(format!("store/{job}")), cluster.dir().join("aside"));
+    on_host(&cluster, 0, "backup-host first.tar").unwrap();
+    fs::rename(&folder, &aside).unwrap();
+    on_host(&cluster, 0, "backup-host second.tar").unwrap();
+    let refusal = run(&cluster, "cluster end-backup").unwrap_err();
+    assert!(refusal.contains("not complete") && refusal.contains(&job.to_string()), "{refusal}");
+
+    fs::rename(aside, folder).unwrap();
     save_host(&cluster, 0).unwrap();
+    cluster.kill("coordinator-0");
+    cluster.restart("coordinator-0").unwrap();
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
+    restore(&mut cluster, 1);
+    fetch(&cluster, job);
 }
 
 #[test]
-fn a_store_that_is_replaced_under_its_notary_is_marked_until_it_has_caught_up() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    let (dir, copy) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("copy"));
-    let until_marked_is = |is_marked| {
-        let is_so = || Ok((dir.join("CATCHING-UP").exists() == is_marked).then_some(()));
-        until(&format!("the mark to be {is_marked}"), TIMEOUT, is_so).unwrap()
-    };
-    until_marked_is(false);
-    // Without the ledger it cannot catch up.
-    cluster.kill("coordinator-0");
-    Command::new("cp").arg("-a").arg(dir.join("store")).arg(&copy).succeed().unwrap();
-    fs::rename(dir.join("store"), cluster.dir().join("newer")).unwrap();
-    fs::rename(copy, dir.join("store")).unwrap();
-    until_marked_is(true);
-    cluster.restart("coordinator-0").unwrap();
-    until_marked_is(false);
+fn the_status_confirms_no_copies_without_a_majority() {
+    let mut cluster = cluster("--coordinators 3 --notaries 1 --workers 0");
+    ["coordinator-1", "coordinator-2"].into_iter().for_each(|node| cluster.kill(node));
+    let without_majority = || Ok(Some(block_on(cluster.client().cluster())?).filter(|status| status.stale));
+    assert!(!until("no majority", TIMEOUT, without_majority).unwrap().store.unwrap().all_copies);
 }
 
 /// Leaves an empty folder in place of the store, as an unmounted disk does.
@@ -274,22 +251,6 @@ fn a_store_that_has_gone_away_under_its_notary_is_not_saved_until_it_is_back() {
         || Ok(fs::remove_dir_all(&store).and_then(|()| fs::rename(cluster.dir().join("disk"), &store)).ok());
     until("the disk to be back", TIMEOUT, mount).unwrap();
     until("the host to be saved", TIMEOUT, || Ok(save_host(&cluster, 0).ok())).unwrap();
-}
-
-#[test]
-fn a_notary_that_restarts_during_a_backup_is_not_saved_until_it_has_heard_every_other() {
-    let mut cluster = cluster("--coordinators 1 --notaries 3 --workers 0");
-    run(&cluster, "cluster begin-backup").unwrap();
-    ["notary-0", "notary-1"].into_iter().for_each(|notary| cluster.kill(notary));
-    cluster.restart("notary-0").unwrap();
-    let is_ready = || {
-        let notary = block_on(cluster.client().cluster())?.notaries.remove(0);
-        Ok(notary.store.filter(|_| notary.detail.is_none()))
-    };
-    until("the notary to be ready all the same", TIMEOUT, is_ready).unwrap();
-    assert!(save_host(&cluster, 0).unwrap_err().contains("has not caught up"));
-    cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
-    save_host(&cluster, 0).unwrap();
 }
 
 #[test]

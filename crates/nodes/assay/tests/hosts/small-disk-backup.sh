@@ -1,8 +1,7 @@
-# A new disk that cannot hold its share is saved in any backup but the one in which it was emptied.
+# A new disk that cannot hold its share stops no backup, even if it is emptied during that.
 . ./world.sh
 
 NOTARY=/var/lib/assay/notary
-is_marked() { on h3 test -e "$NOTARY/$1"; }
 is_full() { assay cluster status | grep 'catching up.*disk is full'; }
 
 init_grid
@@ -18,14 +17,7 @@ on h3 systemctl stop assay-notary
 on h3 mount -t tmpfs -o size=128k,mode=777 tmpfs $NOTARY/store
 on h3 systemctl start assay-notary
 eventually is_full
-is_refused() { ! on h3 assay backup-host h3.tar 2>refusal && grep 'abandon this backup' refusal; }
-eventually is_refused
-for mark in REFILLING CATCHING-UP; do
-    is_marked $mark || fail "it lacks $mark, although a host that stands in for it may have been saved before"
-done
 
-say "the next backup is completed"
-assay cluster end-backup --abandon
-eventually assay cluster begin-backup
+say "the others have what it lacks"
 for n in 1 2 3; do eventually on "h$n" assay backup-host "h$n.tar"; done
-assay cluster end-backup
+assay cluster end-backup | grep "is complete"

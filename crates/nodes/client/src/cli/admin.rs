@@ -28,7 +28,7 @@ pub enum ClusterCommand {
     ///
     /// The backup will restore the grid as it is now. Jobs go on, but no disk space is freed until it ends.
     BeginBackup,
-    /// End a backup. It is refused until every host has been saved
+    /// End a backup. It is refused until every host has been saved, and their files hold everything
     EndBackup {
         /// Give it up, although some hosts have not been saved
         #[arg(long)]

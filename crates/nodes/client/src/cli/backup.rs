@@ -1,14 +1,17 @@
 //! `assay cluster begin-backup` and `end-backup`, and what `assay cluster status` says in between.
 
 use anyhow::{Context, bail, ensure};
-use assay_api::Backup;
+use assay_api::{Backup, Cause};
 use tokio::time::{Instant, sleep};
 
-use super::output::Printer;
+use super::output::{Printer, count};
 use crate::{
-    Client,
+    Client, Error,
     params::{LEDGERS_POLL_EVERY, LEDGERS_WAIT_MAX},
 };
+
+const OVERTAKEN: &str = "somebody else has ended this backup, or begun another";
+const JOBS_NAMED_MAX: usize = 10;
 
 pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()> {
     // JSON's readers can be relied on for 53 bits.
@@ -16,7 +19,7 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
     client.begin_backup(id).await?;
     loop {
         let backup = client.backup().await?.filter(|backup| backup.id == id);
-        let backup = backup.context("somebody else has ended this backup, or begun another")?;
+        let backup = backup.context(OVERTAKEN)?;
         if backup.ledgers_due.is_empty() {
             let next = "Now run `assay backup-host FILE` on every host, and then `assay cluster end-backup`.";
             return output.print(&backup, format!("Backup {id} has begun, with every job so far.\n{next}"));
@@ -34,16 +37,40 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
 
 pub(super) async fn end(client: &Client, abandon: bool, output: Printer) -> anyhow::Result<()> {
     let backup = client.backup().await?.context("no backup is under way")?;
-    let is_complete = backup.stores_due.is_empty();
+    let verdict = match verdict(client, &backup).await {
+        Err(_) if abandon => "is given up, and its files cannot restore the grid",
+        verdict => verdict?,
+    };
+    client.end_backup(backup.id).await?;
+    output.print(&backup, format!("Backup {} {verdict}.", backup.id))
+}
+
+/// Fails unless the hosts' files have everything that the backup needs.
+async fn verdict(client: &Client, backup: &Backup) -> anyhow::Result<&'static str> {
     ensure!(
-        is_complete || abandon,
+        backup.stores_due.is_empty(),
         "the backup lacks {}. Run `assay backup-host FILE` there, or give it up with --abandon",
         backup.stores_due.join(", ")
     );
-    client.end_backup(backup.id).await?;
-    let verdict =
-        if is_complete { "is complete" } else { "is given up, and its files cannot restore the grid" };
-    output.print(&backup, format!("Backup {} {verdict}.", backup.id))
+    let check = match client.check_backup().await {
+        Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
+            return Ok("has every host's file. Before 0.9.0 a grid cannot check that those hold everything");
+        }
+        check => check?.filter(|check| check.id == backup.id).context(OVERTAKEN)?,
+    };
+    if check.leaves_bucket_out {
+        return Ok("is complete, provided that your own copy of the bucket is: no host's file has it");
+    }
+    let named = Vec::from_iter(check.jobs_lacking.iter().take(JOBS_NAMED_MAX).map(ToString::to_string));
+    ensure!(
+        named.is_empty(),
+        "the backup is not complete: no host's file has a good copy of some of the data of {}, such as {}. Keep your earlier \
+         backup. Let the grid settle, and run `assay backup-host` again on the hosts, to new files. If the status says that \
+         data is lost, restore those jobs' files first, or delete the jobs and begin another backup. --abandon gives this one up",
+        count(check.jobs_lacking.len() as u64, "job"),
+        named.join(" ")
+    );
+    Ok("is complete")
 }
 
 /// Nothing, unless a backup is under way.

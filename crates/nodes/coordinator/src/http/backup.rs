@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use assay_api::{Backup, BackupId};
+use assay_api::{Backup, BackupCheck, BackupId, Cause};
 use assay_commitment::NodeId;
 use assay_ledger::{Action, Ledger};
 use assay_protocol::Roster;
@@ -30,6 +30,15 @@ pub async fn begin_backup(
     let backup = crate::backup::plan(id, &shared.config.roster);
     operator.order(&shared, Action::BeginBackup(backup)).await?;
     Ok(Json(()))
+}
+
+/// Hold what the hosts have saved for the backup that is under way against all that it needs. Null if none is under way.
+#[utoipa::path(get, path = "/v1/backup/check", tag = "grid", responses((status = OK, body = Option<BackupCheck>)))]
+pub async fn check_backup(State(shared): Api, Reader(ledger): Reader) -> JsonReply<Option<BackupCheck>> {
+    let id = ledger.backup().map(|backup| backup.id);
+    let check = move || id.map(|id| crate::backup::contents::check(&shared.config, id)).transpose();
+    let checked = tokio::task::spawn_blocking(check).await;
+    checked.map_err(|why| Cause::Unavailable.because(why))?.map(Json)
 }
 
 /// End this backup, whether or not every host has been saved.

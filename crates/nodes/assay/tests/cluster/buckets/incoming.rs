@@ -21,7 +21,7 @@ fn store_with_a_part(dir: &Path) {
 pub fn read_all(endpoint: &str) -> std::io::Result<usize> {
     let (bucket, mut objects) = (bucket(endpoint), 0);
     let count = move || {
-        let read = bucket.read_all(&[], |_, _, contents| {
+        let read = bucket.read_all(&Default::default(), |_, _, contents| {
             objects += 1;
             std::io::copy(contents, &mut std::io::sink()).map(drop)
         });
