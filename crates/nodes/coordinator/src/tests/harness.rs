@@ -1,18 +1,12 @@
 //! Three real coordinators in one process, and runners that say only what a test tells them to.
 
-use std::{
-    net::{SocketAddr, TcpListener},
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicU16, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 use assay_https::{Client, Stream, read_frame, write_frame};
 use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, Upload};
+use assay_ports::free_address;
 use assay_program::{Catalog, Fault, Program};
 use assay_protocol::{
     Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, TableLocation,
@@ -247,14 +241,6 @@ pub fn build() -> Build {
 fn member(key: &SecretKey) -> Member {
     let peer = Peer::open(key.id(), vec![free_address()]);
     Member { name: key.id().to_string(), peer, url: String::new() }
-}
-
-/// Below the ports that the system hands out, so that no other test's endpoint takes it meanwhile.
-fn free_address() -> SocketAddr {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..10_000).into());
-    let candidates =
-        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Relaxed))));
-    candidates.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 
 pub struct Runner {

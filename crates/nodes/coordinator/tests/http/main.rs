@@ -8,7 +8,6 @@ mod load;
 
 use std::{
     io,
-    net::TcpListener,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -96,17 +95,7 @@ impl Grid {
     }
 
     async fn start_with(has_api_port: bool) -> Self {
-        // A port that was free a moment ago may be taken by now.
-        for _ in 0..20 {
-            if let Ok(grid) = Self::try_start(has_api_port).await {
-                return grid;
-            }
-        }
-        Self::try_start(has_api_port).await.unwrap()
-    }
-
-    async fn try_start(has_api_port: bool) -> anyhow::Result<Self> {
-        let (dir, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+        let (dir, address) = (tempfile::tempdir().unwrap(), assay_ports::free_address());
         let url = format!("http://{address}");
         let serving = tokio::spawn(serve_as_notary(Peer::open(key(2).id(), vec![address])));
         let _notary = tokio_util::task::AbortOnDropHandle::new(serving);
@@ -122,11 +111,11 @@ impl Grid {
         let config =
             Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, raft_peers, roster);
         let config = if has_api_port { Config { bind: (address.ip(), 0).into(), ..config } } else { config };
-        assay_coordinator::format(&config)?;
-        let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
+        assay_coordinator::format(&config).unwrap();
+        let _node = Coordinator::start(config, Arc::new(NoPrograms)).await.unwrap();
         let root = client(&url, ROOT_TOKEN);
         while root.fleet().await.is_err() {}
-        Ok(Self { root, url, _node, _notary, dir })
+        Self { root, url, _node, _notary, dir }
     }
 
     async fn client(&self, scope: Scope) -> Client {

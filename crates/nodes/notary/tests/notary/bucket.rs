@@ -1,14 +1,12 @@
 //! The store in an S3 bucket, and imports from one, against a real server.
 //!
-//! The server is Garage. If it is not on the `PATH`, the first run builds it, which takes some minutes.
+//! The server is Garage. `./test` builds it, unless it is on the `PATH`.
 
 use std::{
     fs,
-    io::Write,
     net::TcpStream,
-    path::{Path, PathBuf},
+    path::Path,
     process::{Child, Command, Stdio},
-    sync::LazyLock,
 };
 
 use assay_api::{
@@ -17,6 +15,7 @@ use assay_api::{
         IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, RemoteFile, bearer, import_path,
     },
 };
+use assay_ports::{free_address, spawn};
 use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
@@ -26,10 +25,11 @@ use tempfile::TempDir;
 
 use crate::{
     grid::{Grid, parts, until},
-    ports::{free_address, spawn},
     seals::{download, finish},
     toy,
 };
+
+const BUILT: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../tools/garage/bin/garage");
 
 struct Garage {
     bucket: Bucket,
@@ -39,7 +39,8 @@ struct Garage {
 
 impl Garage {
     async fn start() -> Self {
-        let (program, dir) = (&*PROGRAM, TempDir::new().unwrap());
+        let (program, dir) =
+            (if Path::new(BUILT).exists() { BUILT } else { "garage" }, TempDir::new().unwrap());
         let (api, rpc) = (free_address(), free_address());
         let (id, secret) = (format!("GK{}", "0".repeat(32)), "1".repeat(64));
         let config = format!(
@@ -56,7 +57,7 @@ impl Garage {
                 .current_dir(&dir)
                 .stderr(Stdio::null()),
         )
-        .unwrap();
+        .expect("this test needs Garage, which ./test builds");
         let bucket = Bucket {
             anonymous: false,
             name: "commons".into(),
@@ -75,30 +76,6 @@ impl Drop for Garage {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).ok();
     }
-}
-
-/// Tests run side by side, and only the first that needs the server may build it.
-static PROGRAM: LazyLock<PathBuf> = LazyLock::new(find_or_build);
-
-fn find_or_build() -> PathBuf {
-    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("garage");
-    let built = root.join("bin/garage");
-    if spawn(Command::new("garage").arg("--version").stdout(Stdio::null()))
-        .and_then(|mut it| it.wait())
-        .is_ok()
-    {
-        return "garage".into();
-    }
-    if !built.exists() {
-        // The test harness would hide an `eprintln!`.
-        std::io::stderr()
-            .write_all(b"Building the S3 server Garage, once. It takes some minutes.\n")
-            .unwrap();
-        let mut install = Command::new(env!("CARGO"));
-        install.args(["install", "garage", "--version", "2.5.0", "--locked", "--root"]).arg(root);
-        assert!(spawn(&mut install).unwrap().wait().unwrap().success(), "cannot install Garage");
-    }
-    built
 }
 
 /// All of what is at `url` now. If there is nothing, the request is for what was never there.

@@ -17,6 +17,7 @@ use assay_commitment::{Hash, PieceRef, SecretKey, Signed};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_notary::{Config, NotaryNode};
 use assay_p2p::Endpoint;
+use assay_ports::free_address;
 use assay_protocol::{
     Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, Member, Peer, Report,
     Roster, Source, StorageAck, StorageState, TableLocation, ToRunner,
@@ -29,7 +30,6 @@ use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
     coordinator::{self, Awaited, Coordinator},
-    ports::{self, free_address},
     toy::{self, Lie, Toy},
 };
 
@@ -163,7 +163,7 @@ impl Grid {
 
     pub fn stop_notary(&mut self, at: usize) {
         self.notaries[at] = None;
-        ports::await_spawns();
+        assay_ports::await_spawns();
         self.coordinator.lock().unwrap().sessions.remove(&self.notary(at).id);
     }
 

@@ -5,6 +5,5 @@ mod coordinator;
 mod grid;
 mod intake;
 mod link;
-mod ports;
 mod seals;
 mod toy;

@@ -1,4 +1,4 @@
-//! Loopback ports that stay a node's own until the tests end, also before it starts and while it is down.
+//! Loopback ports that stay a node's own until its test's process ends, also before it starts and while it is down.
 
 use std::{
     io,
@@ -14,7 +14,7 @@ const PORTS: Range<u16> = 2000..12_000;
 /// Whoever listens on the port before a node's owns it, in this process or any other.
 static CLAIMS: Mutex<Vec<TcpListener>> = Mutex::new(Vec::new());
 
-/// The UDP port after it is the node's too.
+/// An address that no other test is given, in this process or any other. The UDP port after it is the node's too.
 pub fn free_address() -> SocketAddr {
     let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
     let is_free = |port| UdpSocket::bind(at(port)).is_ok() && TcpListener::bind(at(port)).is_ok();
