@@ -36,6 +36,11 @@ need_rust() {
     need cc:build-essential
 }
 
+need_rust_lints() {
+    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+}
+
 # Debian 12 has promtool only in the package of the Prometheus server, which would start a service. So the package
 # is unpacked into the target folder, and not installed.
 need_promtool() {
@@ -63,4 +68,19 @@ need_python() {
     # Debian 12's setuptools is too old to build a wheel by itself.
     [ -x "$python_bin/pip" ] || python3 -m venv --upgrade-deps "$python_bin/.."
     "$python_bin/pip" install --quiet --disable-pip-version-check "$@"
+}
+
+# need_module FOLDER: runs the recipe FOLDER/build, unless the module that is named after FOLDER is newer than it and the SDK.
+need_module() {
+    local module=$1/${1##*/}.wasm
+    [ -e "$module" ] && [ -z "$(find "$1/build" "$1/../../sdk/wasi" -type f -newer "$module")" ] || "$1/build"
+}
+
+# need_crate NAME VERSION: builds a program from crates.io into tools/NAME/bin in the target folder. It is not optimised, since
+# that would take longer than all that the tests ask of it.
+need_crate() {
+    local root=${CARGO_TARGET_DIR:-target}/tools/$1
+    grep -qs "^\"$1 $2 " "$root/.crates.toml" ||
+        env -u CARGO_TARGET_DIR CARGO_PROFILE_RELEASE_{OPT_LEVEL=0,LTO=off,DEBUG=false} \
+            cargo install --quiet --locked "$1" --version "$2" --root "$root"
 }
