@@ -94,6 +94,9 @@ with tempfile.TemporaryDirectory() as name:
     kmers, counts = assay.matrix([harbour, marsh.folder])
     assert (marsh.query(kmers[:100]) == counts[:100, 1]).all()
     assert marsh.query(kmers[0]) == counts[0, 1]
+    printing = f"cat '{folder}/marsh.fq'"
+    assert grid.submit(from_command=printing, min_count=1).wait().root == samples["marsh"].root
+    assert "command 2 (false)" in raises(assay.Error, lambda: grid.submit(from_command=[printing, "false"]))
     assert "submit_samples" in raises(assay.Error, lambda: grid.submit([], samples=folder / "sheet.csv"))
     assert "in one job" in raises(assay.Error, lambda: grid.submit_samples(folder / "sheet.csv", pipeline="p.toml"))
     # These names take 7 MB, which no command line holds.

@@ -3,7 +3,7 @@
 - **Found by** reading the limits of [the strict reader](broken-fasta-pipe.md).
 - **How it showed:** `head -n 400 reads.fq |` and a writer that is killed after 400 lines give one result.
 - **Cause:** Both send the same bytes and the same end of file. Only the shell, as the writer's parent, learns how it ended, and the writer may be on another machine.
-- **Fix:** None is possible in a reader, short of refusing every plain pipe. [The guide](../../docs/input.md#damaged-input) says which cuts cannot be seen, and what to do.
+- **Fix:** None is possible in a reader, short of refusing every plain pipe. [The guide](../../docs/input.md#damaged-input) says which cuts cannot be seen. Since 0.9.0, [`--from-command`](advised-pipe-hides-failure.md) makes assay the parent.
 - **An attempt:** Linux 6.15 tells a process's exit status to others than its parent. A prototype reader found its pipe's writers in `/proc`, and asked. Each line below went the same way in 20 runs of 20.
   So it would miss any writer behind a filter, and refuse whole input, on recent Linux alone. We did not build it in.
 

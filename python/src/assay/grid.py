@@ -36,11 +36,12 @@ class Grid:
         # They go in the environment, since other users of this machine can read a command's arguments.
         self._environment = {f"ASSAY_{name}": str(value) for name, value in settings.items() if value is not None}
 
-    def submit(self, files, **options):
+    def submit(self, files=(), **options):
         """Uploads one file or several, and returns the Job once the grid has acknowledged it.
 
         The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `min_quality=20`, `name="harbour"`,
         `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset may stand among the files.
+        `from_command="samtools fastq a.cram"`, or a list of such lines, reads programs' output if they succeed.
         With a `key`, calling this again resumes the upload, and never makes a second job.
         """
         if options.get("samples") is not None and options.get("pipeline") is None:

@@ -19,7 +19,10 @@ if TYPE_CHECKING:
 
 
 def reference(files: StrPath | Iterable[StrPath], out: StrPath, **options: object) -> Result:
-    """Computes a job's result with no grid, into the new folder `out`, as `assay reference` does."""
+    """Computes a job's result with no grid, into the new folder `out`, as `assay reference` does.
+
+    With `from_command`, `files` may be an empty list.
+    """
     with _program.input_arguments(files) as names:
         _program.run(["reference", *flags(out=os.fspath(out), **options), "--", *names])
     return Result(out)

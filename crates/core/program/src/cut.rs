@@ -224,7 +224,7 @@ impl<E: Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + S
         let is_pipe = self.slices.files[slice.file].bytes().is_none();
         let mut parts = PartWriter::of_slice(slice.number, self.cutting, is_pipe, self.emit);
         if let Some(contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
-            let read = (self.encode)(contents, &mut parts)?;
+            let read = contents.read_each(|contents| (self.encode)(contents, &mut parts))?;
             self.summaries.lock().unwrap()[slice.file].add(&read);
         }
         if is_pipe { parts.flush() } else { self.leftovers.add(slice, parts, self.emit) }

@@ -10,7 +10,7 @@ use std::{
     io::{self, Cursor, Read, Seek, SeekFrom},
     ops::Range,
     path::Path,
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,9 @@ pub use self::{
 use crate::{
     Sha256,
     text::{
-        BamQualities, bgzip,
+        BamQualities,
+        archive::Archive,
+        bgzip,
         decode::{Compression, MAGIC_BYTES_MAX},
     },
 };
@@ -124,6 +126,17 @@ impl InputFile {
         Self::seekable(name, bytes.len() as u64, move |range| read_range(Cursor::new(bytes.clone()), range))
     }
 
+    /// A member of this archive, which can be read once.
+    pub(crate) fn member(&self, path: &str, contents: impl Read + Send + 'static) -> Self {
+        let contents = Mutex::new(Some(contents));
+        let open = move || match contents.lock().unwrap().take() {
+            Some(contents) => Ok(Box::new(contents) as Box<dyn Read + Send>),
+            None => Err(io::Error::other("it has been read already")),
+        };
+        let (on_warning, bam_qualities) = (self.on_warning.clone(), self.bam_qualities);
+        Self { on_warning, bam_qualities, ..Self::new(format!("{}({path})", self.name), open) }
+    }
+
     /// Sets the function that receives each warning as soon as it arises, with the file's name in front.
     pub fn on_warning(self, tell: impl Fn(String) + Send + Sync + 'static) -> Self {
         Self { on_warning: Arc::new(tell), ..self }
@@ -176,6 +189,11 @@ impl InputFile {
     /// Whether this is a file of zstd or xz, whose decoder may take [`DECODER_BYTES_MAX`](crate::DECODER_BYTES_MAX).
     pub fn needs_large_decoder(&self) -> bool {
         Compression::of(&self.head(MAGIC_BYTES_MAX)).is_some_and(Compression::has_large_window)
+    }
+
+    /// Whether this is a file of zip, or of tar with no compression around it.
+    pub fn is_bare_archive(&self) -> bool {
+        Archive::of(&self.head(Archive::HEAD_BYTES as u64)).is_some()
     }
 
     /// The name of the program whose format it has, if it is a compressed file.

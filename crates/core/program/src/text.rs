@@ -6,6 +6,7 @@
 //! The seals prove only that the grid counted what it was sent. So whatever can be seen to be cut short, joined to
 //! another format or filled with junk is refused here. `docs/input.md` lists the damage that nobody can see.
 
+pub(crate) mod archive;
 mod bam;
 pub(crate) mod bgzip;
 mod blanks;
@@ -121,11 +122,13 @@ impl<R: Records> Parser<'_, R> {
         self.contents.require_decoded_text()?;
         let head = self.contents.text.fill_buf().expect("peeking filled the buffer");
         if head.starts_with(b"@HD\tVN:") || head.starts_with(b"@SQ\tSN:") {
-            return Err(self.malformed(1, "is SAM; read it as <(samtools fastq FILE)"));
+            return Err(self.malformed(1, "is SAM; read it with --from-command 'samtools fastq FILE'"));
         }
         // These have no magic number, and only where reads are due can they be told from other data.
         let advice = match head {
-            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => "is compressed with zlib; read it as <(pigz -dz < FILE)",
+            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => {
+                "is compressed with zlib; read it with --from-command 'pigz -dc FILE'"
+            }
             // Its properties, its dictionary's size, and a length that is not known.
             [..=224, 0, _, _, _, rest @ ..] if rest.starts_with(&[0xff; 8]) => contents::LZMA_ADVICE,
             _ => return Ok(()),

@@ -86,7 +86,11 @@ fn assert_refused(bytes: &[u8], words: &str) {
 fn count_as_advised(bytes: &[u8], words: &str) -> u64 {
     let cause = count(bytes).unwrap_err();
     assert!(cause.contains(words) && !cause.contains("corrupt"), "{cause}");
-    let command = cause.split_once("<(").unwrap().1.strip_suffix(')').unwrap();
+    let command = match cause.split_once("--from-command ") {
+        // It is of no use unless it succeeds.
+        Some((_, quoted)) => &format!("{} || echo failed", &quoted[1..quoted.len() - 1]),
+        None => cause.split('`').nth(1).unwrap().strip_suffix(" > NEW").unwrap(),
+    };
     count(&shell(command, bytes)).unwrap()
 }
 
@@ -157,7 +161,6 @@ fn what_cannot_be_read_is_refused_with_a_way_round() {
         ("xz -c --format=lzma FILE", "LZMA"),
         ("xz -c --format=lzma --lzma1=lc=0,pb=0 FILE", "LZMA"),
         ("xz -c --format=lzma --lzma1=lc=1,lp=2,pb=1 FILE", "LZMA"),
-        ("tar -czf - FILE", "tar archive"),
         ("iconv -t UTF-16 FILE", "UTF-16"),
         (r"tr '\n' '\r' < FILE", "carriage return"),
     ] {

@@ -379,7 +379,7 @@ fn a_failure_to_read_is_never_taken_for_damage() {
 #[test]
 fn every_refusal_names_its_cause() {
     let bam = [&b"BAM\x01\0\0\0\0\0\0\0\0"[..], &bam_record("a", "ACGT")].concat();
-    let cases: [(&[u8], &str); 27] = [
+    let cases: [(&[u8], &str); 26] = [
         (b"reads.fq\n", "neither FASTA nor FASTQ"),
         (b"@HD\tVN:1.6\n", "is SAM"),
         (b"@SQ\tSN:chr1\n", "is SAM"),
@@ -394,12 +394,11 @@ fn every_refusal_names_its_cause() {
         (b"@a\0\nAC\n+\nII\n", "it has zero bytes"),
         (b"@a\nAC\n+\0\nII\n", "it has zero bytes"),
         (b"@a\nAC\n+\nI\0\n", "it has zero bytes"),
-        (b"PK\x03\x04", "is a zip archive"),
         (b"7z\xbc\xaf\x27\x1c", "is a 7z archive"),
         (b"\x04\x22\x4d\x18", "is compressed with LZ4"),
         (b"CRAM\x03\0", "is CRAM"),
         (b"NCBI.sra", "is an SRA archive"),
-        (&[&[b'a'; 257][..], b"ustar  \0"].concat(), "is a tar archive"),
+        (&[&[b'a'; 257][..], b"ustar  \0"].concat(), "the tar data is damaged or cut short"),
         (&gzip(&gzip(b">a\nAC\n")), "is compressed twice"),
         (&gzip(b">a\nAC\n")[..20], "the gzip data is cut short"),
         (&[&gzip(b">a\nAC\n")[..10], &[0xff; 30]].concat(), "the gzip data is corrupt"),

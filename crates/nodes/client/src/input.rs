@@ -1,5 +1,6 @@
 //! Checking a job's input files before anything is asked of the grid.
 
+mod command;
 pub(crate) mod earlier;
 mod kept;
 mod streamed;
@@ -14,6 +15,8 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{DatasetContents, notary::in_result};
 use assay_program::{InputFile, read_saved_text, refused_name, shown_name};
 use indicatif::ProgressBar;
+
+pub use self::command::InputCommand;
 
 /// Notaries read these themselves.
 const IMPORT_SCHEMES: [&str; 3] = ["s3://", "https://", "http://"];
@@ -43,6 +46,7 @@ pub struct LocalFile {
 #[derive(Clone)]
 enum Origin {
     ThisMachine,
+    Command { _process: Arc<command::Process> },
     Result,
     Dataset(Arc<DatasetContents>),
 }
@@ -51,29 +55,34 @@ impl InputSource {
     /// Checks the names on a command line. `-` is the standard input, and `@LIST` stands for the names in the file
     /// `LIST`, one a line.
     pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {
-        Self::of_names(&expand_lists(names)?, |_| None)
+        Self::of_names(&expand_lists(names)?, &[], |_| None)
     }
 
-    /// The input that has exactly these names, in this order. `streamed` gives the file of a name that stands for stored bytes.
+    /// The input that has exactly these names and then these commands, in this order. `streamed` gives the file of a name that stands for stored bytes.
     ///
     /// The notaries read an input that is all URLs and results. Any other is read here, since one part may hold records of two files.
     pub(crate) fn of_names(
         names: &[PathBuf],
+        commands: &[InputCommand],
         streamed: impl Fn(&Path) -> Option<LocalFile>,
     ) -> anyhow::Result<Self> {
         ensure!(
             names.iter().filter(|name| **name == *STDIN).count() < 2,
             "the standard input can be read only once"
         );
-        if !names.is_empty() && names.iter().all(|name| is_url(name) || is_result(name)) {
+        if commands.is_empty()
+            && !names.is_empty()
+            && names.iter().all(|name| is_url(name) || is_result(name))
+        {
             return Ok(Self::Bucket(names.iter().map(|name| name.display().to_string()).collect()));
         }
         ensure!(
             !names.iter().any(|name| is_url(name)),
-            "local files and URLs cannot be mixed; give each to its own source of `assay job open`"
+            "local files and URLs cannot be mixed, nor commands and URLs; give each to its own source of `assay job open`"
         );
         let file = |name: &PathBuf| streamed(name).map_or_else(|| LocalFile::inspect(name), Ok);
-        names.iter().map(file).collect::<Result<_, _>>().map(Self::Files)
+        let outputs = (1..).zip(commands).map(|(number, command)| Ok(command.output(number)));
+        names.iter().map(file).chain(outputs).collect::<Result<_, _>>().map(Self::Files)
     }
 
     /// What messages and the receipt call each file.
@@ -184,12 +193,16 @@ impl LocalFile {
         if file.bytes().is_some() {
             file.open().and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
         }
+        // Most archives hold compressed files, so a planner is to take them for gzip.
+        if file.is_bare_archive() {
+            head = vec![0x1f];
+        }
         Ok(Self { bytes: file.bytes(), file, head, origin: Origin::ThisMachine })
     }
 
     /// Whether it comes from the grid's store, where every read of it costs a notary a read of all of it.
     pub(crate) fn is_streamed(&self) -> bool {
-        !matches!(self.origin, Origin::ThisMachine)
+        matches!(self.origin, Origin::Result | Origin::Dataset(_))
     }
 
     pub(crate) fn input_file(&self) -> &InputFile {
@@ -209,13 +222,13 @@ impl LocalFile {
 /// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
 fn advice_on_remote(name: &str) -> Option<String> {
     if name.starts_with("ftp://") {
-        return Some(format!("assay does not speak FTP. Use a pipe: <(curl -fsSL {name})"));
+        return Some(format!("assay does not speak FTP. Use --from-command 'curl -fsSL {name}'"));
     }
     let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
     let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
     is_run.then(|| {
         format!(
-            "there is no such file. For an SRA run, use a pipe: <(fasterq-dump --split-spot --stdout {name})"
+            "there is no such file. For an SRA run, use --from-command 'fasterq-dump --split-spot --stdout {name}'"
         )
     })
 }

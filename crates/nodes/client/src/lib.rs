@@ -44,7 +44,7 @@ pub use client::{Client, ClientSettings};
 pub use door::RoomOptions;
 pub use error::{Error, NodeFailures};
 pub use indicatif::ProgressBar;
-pub use input::{InputSource, LocalFile};
+pub use input::{InputCommand, InputSource, LocalFile};
 pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
 pub use submit::{JobRequest, UnfinishedUpload};

@@ -66,7 +66,7 @@ fn may_be_bam(name: &str, head: &[u8]) -> bool {
 /// Only the plan depends on this guess. The format itself is told by content.
 pub(crate) fn guess_head(url: &str) -> Vec<u8> {
     match url.rsplit('.').next() {
-        Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2") => vec![0x1f],
+        Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2" | "tar" | "tgz" | "zip") => vec![0x1f],
         Some("fa" | "fasta" | "fna") => vec![b'>'],
         _ => Vec::new(),
     }

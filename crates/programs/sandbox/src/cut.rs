@@ -125,8 +125,8 @@ impl<'a> PartCutter<'a> {
                     vec![self.add_fixed(file, open(input, file)?, bytes.into())?]
                 }
                 RecordSplit::Lines => vec![self.add_lines(file, open(input, file)?)?],
-                RecordSplit::Fasta => vec![self.add_sequences(open(input, file)?, SequenceFormat::Fasta)?],
-                RecordSplit::Fastq => vec![self.add_sequences(open(input, file)?, SequenceFormat::Fastq)?],
+                RecordSplit::Fasta => vec![self.add_sequences(input, file, SequenceFormat::Fasta)?],
+                RecordSplit::Fastq => vec![self.add_sequences(input, file, SequenceFormat::Fastq)?],
             };
             files = &files[read.len()..];
             summaries.extend(read);
@@ -220,12 +220,18 @@ impl<'a> PartCutter<'a> {
 
     fn add_sequences(
         &mut self,
-        contents: InputContents,
+        input: &InputSettings,
+        file: &InputFile,
         format: SequenceFormat,
     ) -> Result<InputSummary, CutError> {
         let last = if format == SequenceFormat::Fasta { Line::Sequence } else { Line::Qualities };
         let mut sequences = SequenceNormalizer { parts: self, last, at: Line::Header, record_bytes: 0 };
-        read_records(contents, Some(format), &mut sequences)
+        let mut read = |contents: InputContents| read_records(contents, Some(format), &mut sequences);
+        if input.inflate && input.header.is_empty() {
+            InputContents::read_sequences(file, read)
+        } else {
+            read(open(input, file)?)
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{FuzzTarget, kmers::JOBS};
 /// A few bytes of bzip2 can stand for gigabytes of text, which would only waste the fuzzer's time.
 const TEXT_BYTES_MAX: u64 = 256 << 10;
 
-/// FASTA, FASTQ and BAM, plain or compressed. A file that is read in slices must give the same k-mers as when it is
+/// FASTA, FASTQ and BAM, plain, compressed or in an archive. A file that is read in slices must give the same k-mers as when it is
 /// read from start to end, and our gzip decoder must give the same text as another.
 pub const FILES: FuzzTarget = FuzzTarget { name: "input-file", run, seeds };
 
@@ -19,7 +19,7 @@ fn run(bytes: &[u8]) -> bool {
     let mut text = Vec::new();
     let read =
         InputContents::open(&file).map(|mut file| file.reader().take(TEXT_BYTES_MAX).read_to_end(&mut text));
-    if text.len() as u64 == TEXT_BYTES_MAX {
+    if text.len() as u64 == TEXT_BYTES_MAX || has_long_members(&file) {
         return false;
     }
     if matches!(read, Ok(Ok(_))) && bytes.starts_with(&[0x1f, 0x8b]) {
@@ -30,12 +30,29 @@ fn run(bytes: &[u8]) -> bool {
         }
         assert!(text == expected || expected.starts_with(b"BAM\x01"), "the two gzip decoders differ");
     }
+    if bytes.starts_with(b"PK") {
+        // No zip is read from a pipe.
+        return cut(file).is_some();
+    }
     let owned = bytes.to_vec();
     let pipe = InputFile::new("reads", move || Ok(Box::new(Cursor::new(owned.clone()))));
     let (whole, sliced) = (cut(pipe), cut(file));
     // A file that was made to mislead the search for a record's start may be refused, but never miscounted.
     assert!(sliced.is_none() || sliced == whole, "the slices differ from the whole file");
     sliced.is_some()
+}
+
+fn has_long_members(file: &InputFile) -> bool {
+    let mut left = TEXT_BYTES_MAX;
+    _ = InputContents::read_sequences(file, |mut member| {
+        left -= io::copy(&mut member.reader().take(left), &mut io::sink()).map_err(CutError::Emit)?;
+        if left == 0 {
+            Err(file.malformed("its members", "they are too long"))
+        } else {
+            Ok(member.summary(0))
+        }
+    });
+    left == 0
 }
 
 /// The number of records, and the tally of all k-mers.
@@ -66,7 +83,11 @@ fn seeds() -> Vec<Vec<u8>> {
     let mut bzip2 = Vec::new();
     io::copy(&mut bzip2::read::BzEncoder::new(text, bzip2::Compression::fast()), &mut bzip2).unwrap();
     let zstd = zstd::encode_all(text, 1).unwrap();
+    let members = [("a.fq", text), ("README", b"Hello"), ("run/b.fa.gz", &gzip(fasta.as_bytes()))];
     vec![
+        tar(&members),
+        gzip(&tar(&members)),
+        zip(&members),
         text.into(),
         fasta.into(),
         gzip(text),
@@ -77,6 +98,30 @@ fn seeds() -> Vec<Vec<u8>> {
         xz.finish().unwrap(),
         bzip2,
     ]
+}
+
+fn tar(members: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut archive = tar::Builder::new(Vec::new());
+    for &(path, data) in members {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(data.len() as u64);
+        archive.append_data(&mut header, path, data).unwrap();
+    }
+    archive.into_inner().unwrap()
+}
+
+/// One member of each method. Without long matches, Deflate is Deflate64 too.
+fn zip(members: &[(&str, &[u8]); 3]) -> Vec<u8> {
+    use rawzip::CompressionMethod as Method;
+    let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
+    for (&(path, data), method) in members.iter().zip([Method::DEFLATE, Method::DEFLATE64, Method::STORE]) {
+        let (mut entry, config) = archive.new_file(path).compression_method(method).start().unwrap();
+        let (mut summed, packed) = (config.wrap(io::sink()), gzip(data));
+        summed.write_all(data).unwrap();
+        entry.write_all(if method == Method::STORE { data } else { &packed[10..packed.len() - 8] }).unwrap();
+        entry.finish(summed.finish().unwrap().1).unwrap();
+    }
+    archive.finish().unwrap()
 }
 
 fn gzip(text: &[u8]) -> Vec<u8> {

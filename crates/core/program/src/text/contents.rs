@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, BufRead, ErrorKind, Read},
+    mem,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use super::{
+    archive::Archive,
     decode::{Compression, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
     decoded::{Damaged, Text},
     decoder_slots::{DecoderSlot, DecoderSlots},
@@ -18,7 +20,7 @@ use super::{
 use crate::{CutError, InputFile, InputSummary, Sha256, checksum::Sha256Thread};
 
 const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
-pub(super) const LZMA_ADVICE: &str = "is compressed with LZMA; read it as <(xz -dc FILE)";
+pub(super) const LZMA_ADVICE: &str = "is compressed with LZMA; read it with --from-command 'xz -dc FILE'";
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -32,19 +34,31 @@ pub struct InputContents<'a> {
     is_whole: bool,
     is_first: bool,
     lines: Option<&'a AtomicU64>,
+    /// How the members are opened, if it is an archive.
+    reads_ahead: bool,
+    slots: Option<Arc<DecoderSlots>>,
 }
 
 impl<'a> InputContents<'a> {
     /// Opens a file, and decompresses it on a thread of its own. One in a format that we cannot read is refused.
     pub fn open(file: &'a InputFile) -> Result<Self, CutError> {
-        Self::open_with(file, true, None)
+        Self::whole(file, decode_single, true, None)
     }
 
     /// Opens a file whose bytes are wanted as they are, even if they look compressed.
     pub fn open_verbatim(file: &'a InputFile) -> Result<Self, CutError> {
-        Self::whole(file, |raw, _| Ok(verbatim(raw)), false, None)
+        Self::whole(file, |raw, _| Ok((verbatim(raw), None)), false, None)
     }
 
+    /// Has `read` read a file of sequences, or else each of those in an archive.
+    pub fn read_sequences(
+        file: &'a InputFile,
+        read: impl FnMut(InputContents) -> Result<InputSummary, CutError>,
+    ) -> Result<InputSummary, CutError> {
+        Self::open_with(file, true, None)?.read_each(read)
+    }
+
+    /// Opens a file that may be an archive, for [`read_each`](Self::read_each).
     pub(crate) fn open_with(
         file: &'a InputFile,
         reads_ahead: bool,
@@ -55,20 +69,51 @@ impl<'a> InputContents<'a> {
 
     fn whole(
         file: &'a InputFile,
-        decode: fn(CountingReader, &InputFile) -> io::Result<Text>,
+        decode: fn(CountingReader, &InputFile) -> io::Result<(Text, Option<Archive>)>,
         reads_ahead: bool,
         slots: Option<Arc<DecoderSlots>>,
     ) -> Result<Self, CutError> {
-        let mut contents = Self::empty(file);
+        let mut contents = Self { reads_ahead, slots: slots.clone(), ..Self::empty(file) };
         let (source, total) = (file.clone(), contents.raw.clone());
         let open = move || {
             let hasher = source.wants_checksum.then(Sha256Thread::start).transpose()?;
-            decode(CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total)? }, &source)
+            let raw =
+                CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total.clone())? };
+            let (text, archive) = decode(raw, &source)?;
+            archive.inspect(|&archive| _ = total.archive.set(archive));
+            Ok(text)
         };
         let text =
             if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };
         contents.text = text.map_err(|cause| contents.explain("line 1".into(), cause))?;
         Ok(contents)
+    }
+
+    /// Has `read` read these contents or, if they are an archive, each of its members that may hold reads.
+    pub(crate) fn read_each(
+        mut self,
+        mut read: impl FnMut(InputContents) -> Result<InputSummary, CutError>,
+    ) -> Result<InputSummary, CutError> {
+        self.fill().map(drop).map_err(|cause| self.explain("line 1".into(), cause))?;
+        let Some(&archive) = self.raw.archive.get() else { return read(self) };
+        let text = mem::replace(&mut self.text, Box::new(io::empty()));
+        let members = archive.members(self.file, text).map_err(|cause| self.file.unreadable(cause))?;
+        // An archive that has a slot must not wait for a second.
+        let slots =
+            self.slots.clone().filter(|_| !self.compression().is_some_and(Compression::has_large_window));
+        let mut records = 0;
+        loop {
+            match require_wanted(self.stop).and_then(|()| members.next()) {
+                Ok(Some(member)) => {
+                    let contents =
+                        InputContents::whole(&member, decode_single, self.reads_ahead, slots.clone())?;
+                    records += read(InputContents { stop: self.stop, ..contents })?.records;
+                }
+                Ok(None) => return Ok(self.summary(records)),
+                Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
+                Err(cause) => return Err(self.explain("as an archive".into(), cause)),
+            }
+        }
     }
 
     /// The text from `start` to `end`, or else to the end of the file.
@@ -106,7 +151,18 @@ impl<'a> InputContents<'a> {
 
     fn empty(file: &'a InputFile) -> Self {
         let (text, raw) = (Box::new(io::empty()), Arc::default());
-        Self { file, text, is_cut_off: false, stop: None, raw, is_whole: true, is_first: true, lines: None }
+        Self {
+            file,
+            text,
+            is_cut_off: false,
+            stop: None,
+            raw,
+            is_whole: true,
+            is_first: true,
+            lines: None,
+            reads_ahead: false,
+            slots: None,
+        }
     }
 
     /// Makes parsing fail once `stop` is set.
@@ -143,9 +199,7 @@ impl<'a> InputContents<'a> {
     #[inline]
     pub(super) fn fill(&mut self) -> io::Result<&[u8]> {
         loop {
-            if self.stop.is_some_and(|stop| stop.load(Relaxed)) {
-                return Err(io::Error::other("it is no longer wanted"));
-            }
+            require_wanted(self.stop)?;
             match self.text.fill_buf() {
                 Ok([]) => return Ok(&[]),
                 Ok(_) => return self.text.fill_buf(),
@@ -157,8 +211,8 @@ impl<'a> InputContents<'a> {
 
     /// Call it before reading lines. It refuses a file that begins like text in a wide encoding, or is still compressed.
     pub fn require_decoded_text(&mut self) -> Result<(), CutError> {
-        const UTF_16: &str = "is text in UTF-16; read it as <(iconv -f UTF-16 -t UTF-8 FILE)";
-        const UTF_32: &str = "is text in UTF-32; read it as <(iconv -f UTF-32 -t UTF-8 FILE)";
+        const UTF_16: &str = "is text in UTF-16; read it with --from-command 'iconv -f UTF-16 -t UTF-8 FILE'";
+        const UTF_32: &str = "is text in UTF-32; read it with --from-command 'iconv -f UTF-32 -t UTF-8 FILE'";
         const ENCODINGS: [(&[u8], &str); 5] = [
             (b"\xff\xfe\0\0", UTF_32),
             (b"\0\0\xfe\xff", UTF_32),
@@ -171,8 +225,10 @@ impl<'a> InputContents<'a> {
             .map(|head| (ENCODINGS.iter().find(|(magic, _)| head.starts_with(magic)), Compression::of(head)));
         let (encoding, inner) = found.map_err(|cause| self.explain("line 1".into(), cause))?;
         if let (Some(outer), Some(_)) = (self.compression(), inner) {
-            let advice =
-                format!("is compressed twice, as a .bam.gz is; read it as <({} -dc FILE)", outer.name());
+            let advice = format!(
+                "is compressed twice, as a .bam.gz is; read it with --from-command '{} -dc FILE'",
+                outer.name()
+            );
             return Err(self.file.malformed("line 1", advice));
         }
         encoding.map_or(Ok(()), |&(_, advice)| Err(self.file.malformed("line 1", advice)))
@@ -182,8 +238,7 @@ impl<'a> InputContents<'a> {
     /// stream that was decoded to its end has not been cut.
     pub fn accept_unended_line(&self, line: u64) -> Result<(), CutError> {
         if self.file.has_writer && self.compression().is_none() {
-            let cause = "the pipe broke off within this line. If its data is whole, end it with a line end, as \
-                         `(COMMAND && echo)` does";
+            let cause = "the pipe broke off within this line. Give its program with --from-command, which tells whether that has failed";
             return Err(self.file.malformed(format!("line {line}"), cause));
         }
         Ok(())
@@ -215,6 +270,21 @@ impl<'a> InputContents<'a> {
     }
 }
 
+/// The contents of a file that must be no archive.
+fn decode_single(raw: CountingReader, file: &InputFile) -> io::Result<(Text, Option<Archive>)> {
+    let (text, archive) = decode_file(raw, file)?;
+    archive.map_or(Ok((text, None)), |archive| Err(archive.refusal().into()))
+}
+
+#[inline]
+fn require_wanted(stop: Option<&AtomicBool>) -> io::Result<()> {
+    if stop.is_some_and(|stop| stop.load(Relaxed)) {
+        Err(io::Error::other("it is no longer wanted"))
+    } else {
+        Ok(())
+    }
+}
+
 /// What has been read of a file, before decompression.
 #[derive(Default)]
 struct RawTotals {
@@ -222,6 +292,8 @@ struct RawTotals {
     /// The first [`MAGIC_BYTES_MAX`] of them.
     head: Mutex<Vec<u8>>,
     sha256: OnceLock<Sha256>,
+    /// It is set before any text comes.
+    archive: OnceLock<Archive>,
 }
 
 /// A range of a file's bytes, which are counted as they pass. Those of a whole file may be hashed too.

@@ -9,14 +9,12 @@ mod gzip;
 mod source;
 mod streams;
 
-use std::{
-    io::{self, BufReader, Cursor, Read},
-    ops::Range,
-};
+use std::io::{self, BufReader, Cursor, Read};
 
 pub use self::compression::Compression;
 use self::{gzip::Gzip, source::Source, streams::Streams};
 use super::{
+    archive::Archive,
     bam,
     decoded::{Damaged, Text},
 };
@@ -28,23 +26,18 @@ pub const BUFFER_BYTES: usize = 256 << 10;
 pub const MAGIC_BYTES_MAX: u64 = 10;
 
 /// Formats that we do not read, and the way round each. Passed on as they are, they could give a wrong answer.
-const UNSUPPORTED: [(&[u8], &str); 11] = [
-    (b"PK\x03\x04", "is a zip archive; read it as <(unzip -p FILE)"),
-    (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; read it as <(7z e -so FILE)"),
-    (b"Rar!\x1a\x07", "is a RAR archive; read it as <(unrar p -inul FILE)"),
-    (b"\x04\x22\x4d\x18", "is compressed with LZ4; read it as <(lz4 -dc FILE)"),
-    (b"\x02\x21\x4c\x18", "is compressed with LZ4; read it as <(lz4 -dc FILE)"),
-    (b"LZIP\x01", "is compressed with lzip; read it as <(lzip -dc FILE)"),
-    (b"\x89LZO\0", "is compressed with lzop; read it as <(lzop -dc FILE)"),
-    (b"\x1f\x9d\x90", "is a .Z file; read it as <(gzip -dc FILE)"),
-    (b"CRAM\x02", "is CRAM; read it as <(samtools fastq FILE)"),
-    (b"CRAM\x03", "is CRAM; read it as <(samtools fastq FILE)"),
-    (b"NCBI.sra", "is an SRA archive; read it as <(fasterq-dump --split-spot --stdout FILE)"),
+const UNSUPPORTED: [(&[u8], &str); 10] = [
+    (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; read it with --from-command '7z e -so FILE'"),
+    (b"Rar!\x1a\x07", "is a RAR archive; read it with --from-command 'unrar p -inul FILE'"),
+    (b"\x04\x22\x4d\x18", "is compressed with LZ4; read it with --from-command 'lz4 -dc FILE'"),
+    (b"\x02\x21\x4c\x18", "is compressed with LZ4; read it with --from-command 'lz4 -dc FILE'"),
+    (b"LZIP\x01", "is compressed with lzip; read it with --from-command 'lzip -dc FILE'"),
+    (b"\x89LZO\0", "is compressed with lzop; read it with --from-command 'lzop -dc FILE'"),
+    (b"\x1f\x9d\x90", "is a .Z file; read it with --from-command 'gzip -dc FILE'"),
+    (b"CRAM\x02", "is CRAM; read it with --from-command 'samtools fastq FILE'"),
+    (b"CRAM\x03", "is CRAM; read it with --from-command 'samtools fastq FILE'"),
+    (b"NCBI.sra", "is an SRA archive; read it with --from-command 'fasterq-dump --split-spot --stdout FILE'"),
 ];
-
-/// What a tar archive has at byte 257, in its POSIX and GNU forms.
-const TAR_MAGIC: [&[u8]; 2] = [b"ustar\x0000", b"ustar  \0"];
-const TAR_MAGIC_AT: Range<usize> = 257..265;
 
 /// Where the bytes that are decoded stop.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,18 +47,16 @@ pub enum End {
     OfSlice,
 }
 
-/// The contents of a whole file. A BAM file is converted to FASTQ.
-pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Result<Text> {
+/// The contents of a whole file, and the kind of archive that they are, if any. A BAM file is converted to FASTQ.
+pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Result<(Text, Option<Archive>)> {
     let (mut text, mut head) = (decode(raw, End::OfFile)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
     if head == bam::MAGIC {
-        return Ok(verbatim(bam::Fastq::new(text, file.bam_qualities)?));
+        return Ok((verbatim(bam::Fastq::new(text, file.bam_qualities)?), None));
     }
-    text.by_ref().take((TAR_MAGIC_AT.end - head.len()) as u64).read_to_end(&mut head)?;
-    if head.get(TAR_MAGIC_AT).is_some_and(|magic| TAR_MAGIC.contains(&magic)) {
-        return Err(Damaged("is a tar archive; unpack it, or read it as <(tar -xOf FILE)".into()).into());
-    }
-    Ok(Box::new(Cursor::new(head).chain(text)))
+    text.by_ref().take((Archive::HEAD_BYTES - head.len()) as u64).read_to_end(&mut head)?;
+    let archive = Archive::of(&head);
+    Ok((Box::new(Cursor::new(head).chain(text)), archive))
 }
 
 /// What `raw` holds, once it is decompressed.

@@ -31,20 +31,43 @@ impl ReadAhead {
     /// The thread is never joined, since a pipe may keep it waiting for ever. It ends at its next buffer once
     /// this is dropped.
     pub fn start(open: impl FnOnce() -> io::Result<Text> + Send + 'static) -> io::Result<Self> {
+        let (feed, text) = Self::channel();
+        thread::Builder::new().name("read-ahead".into()).spawn(move || feed.fill_from(open()))?;
+        Ok(text)
+    }
+
+    /// One that a thread of the caller's will fill.
+    pub fn channel() -> (Feed, Self) {
         let ((fill, filled), (spent, empties)) = (mpsc::sync_channel(BUFFERS_AHEAD), mpsc::channel());
-        thread::Builder::new().name("read-ahead".into()).spawn(move || {
-            let end = open().and_then(|text| pump(text, &fill, &empties));
-            fill.send(end.map(|()| (Vec::new(), 0))).ok();
-        })?;
-        Ok(Self { filled, spent, buffer: Vec::new(), unread: 0..0, has_ended: false })
+        (Feed { fill, empties }, Self { filled, spent, buffer: Vec::new(), unread: 0..0, has_ended: false })
     }
 }
 
-fn pump(
-    mut text: Text,
-    fill: &SyncSender<io::Result<(Vec<u8>, usize)>>,
-    empties: &Receiver<Vec<u8>>,
-) -> io::Result<()> {
+/// The sending end.
+pub struct Feed {
+    fill: SyncSender<io::Result<(Vec<u8>, usize)>>,
+    empties: Receiver<Vec<u8>>,
+}
+
+impl Feed {
+    /// Passes on all of `text`, or else its error. It fails unless all was passed on.
+    pub fn fill_from(self, text: io::Result<impl Read>) -> io::Result<()> {
+        let end = text.and_then(|text| pump(text, &self));
+        let is_whole = end.is_ok();
+        self.fill.send(end.map(|()| (Vec::new(), 0))).ok();
+        if is_whole { Ok(()) } else { Err(io::Error::other("it was not read to its end")) }
+    }
+}
+
+/// What another thread sends next. While none comes, this fails with [`ErrorKind::Interrupted`] now and then.
+pub fn receive<T>(from: &Receiver<io::Result<T>>) -> io::Result<T> {
+    from.recv_timeout(STOP_CHECK_PERIOD).map_err(|why| match why {
+        RecvTimeoutError::Timeout => ErrorKind::Interrupted.into(),
+        RecvTimeoutError::Disconnected => io::Error::other("the thread that read it has failed"),
+    })?
+}
+
+fn pump(mut text: impl Read, Feed { fill, empties }: &Feed) -> io::Result<()> {
     loop {
         let mut buffer = empties.try_recv().unwrap_or_default();
         buffer.resize(BUFFER_BYTES, 0);
@@ -57,7 +80,10 @@ fn pump(
             };
         }
         // What came before an error goes first, so that the error is reported at the right line.
-        if length > 0 && fill.send(Ok((buffer, length))).is_err() || !outcome? {
+        if length > 0 {
+            fill.send(Ok((buffer, length))).map_err(|_| ErrorKind::BrokenPipe)?;
+        }
+        if !outcome? {
             return Ok(());
         }
     }
@@ -66,10 +92,7 @@ fn pump(
 impl BufRead for ReadAhead {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.unread.is_empty() && !self.has_ended {
-            let (next, length) = self.filled.recv_timeout(STOP_CHECK_PERIOD).map_err(|why| match why {
-                RecvTimeoutError::Timeout => ErrorKind::Interrupted.into(),
-                RecvTimeoutError::Disconnected => io::Error::other("the thread that read it has failed"),
-            })??;
+            let (next, length) = receive(&self.filled)?;
             (self.unread, self.has_ended) = (0..length, length == 0);
             self.spent.send(mem::replace(&mut self.buffer, next)).ok();
         }

@@ -14,6 +14,7 @@ use std::{
 
 use super::{
     SequenceFormat,
+    archive::Archive,
     bgzip::{BLOCK_BYTES_MAX, BLOCK_HEADER_BYTES, END_MARKER, is_block_header},
     decode::{End, decode},
     decoded::{Damaged, Text},
@@ -41,11 +42,12 @@ impl Layout {
     /// `None` if the file can only be read from its start.
     pub fn of(file: &InputFile) -> io::Result<Option<Self>> {
         let mut head = Vec::new();
-        file.open_range(0..BLOCK_HEADER_BYTES as u64)?.read_to_end(&mut head)?;
+        file.open_range(0..Archive::HEAD_BYTES as u64)?.read_to_end(&mut head)?;
         let is_bgzf = is_block_header(&head);
         let first = match is_bgzf {
             true => unless_damaged(decode(Windows::from(file, 0), End::OfSlice)?.bytes().next().transpose())?,
-            false => head.first().copied(),
+            // A tar begins with a name, such as `@eaDir`.
+            false => head.first().copied().filter(|_| Archive::of(&head).is_none()),
         };
         Ok(match first {
             Some(b'>') => Some(Self { is_bgzf, format: SequenceFormat::Fasta }),

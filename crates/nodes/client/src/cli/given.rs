@@ -12,9 +12,9 @@ use anyhow::{Context, ensure};
 use assay_api::DatasetContents;
 use assay_sandbox::{SampleSheet, StoredSide, UserPipeline, beside_sheet};
 
-use super::{connect::GridArgs, dataset};
+use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
 use crate::{
-    InputSource, LocalFile,
+    InputCommand, InputSource, LocalFile,
     input::{earlier::Results, expand_lists, expand_lists_from, is_result, is_url},
 };
 
@@ -26,6 +26,8 @@ type Expansions = BTreeMap<OsString, Vec<PathBuf>>;
 pub(super) struct GivenInput {
     /// In the order in which they are read. No list is left among them.
     pub names: Vec<PathBuf>,
+    /// They come only from the command line, never from a list or a sheet, and are read after the names.
+    commands: Vec<InputCommand>,
     pub sheet: Option<SampleSheet>,
     sheet_path: PathBuf,
     /// The side inputs that lie in results, by their names in the pipeline file.
@@ -37,6 +39,15 @@ pub(super) struct GivenInput {
 impl GivenInput {
     pub fn of_files(files: &[PathBuf]) -> anyhow::Result<Self> {
         Ok(Self { names: expand_lists(files)?, ..Self::default() })
+    }
+
+    pub fn with_commands(self, commands: &CommandArgs) -> anyhow::Result<Self> {
+        Ok(Self { commands: commands.parse()?, ..self })
+    }
+
+    /// The input of a command that has no grid to ask.
+    pub fn inspect_locally(&self) -> anyhow::Result<InputSource> {
+        InputSource::of_names(&self.names, &self.commands, |_| None)
     }
 
     /// The sheet's files are the input, unless a dataset is.
@@ -72,7 +83,7 @@ impl GivenInput {
                 self.sides.insert(name.into(), side);
             }
         }
-        InputSource::of_names(&self.names, |name| {
+        InputSource::of_names(&self.names, &self.commands, |name| {
             recut.get(name).cloned().or_else(|| results.as_ref()?.streamed(name))
         })
     }
@@ -100,15 +111,15 @@ impl GivenInput {
             fitted
                 .with_context(|| format!("{} does not fit {}", self.sheet_path.display(), name.display()))?;
         }
-        if !is_pipeline || self.names.len() == 1 && first.dataset.includes.is_empty() {
+        if !is_pipeline || self.names.len() + self.commands.len() == 1 && first.dataset.includes.is_empty() {
             self.names.retain(|name| dataset::id_in(name).is_none());
             self.included = datasets.into_iter().map(|(_, contents)| contents).collect();
             return Ok(recut);
         }
         ensure!(
             !self.names.iter().any(|name| is_url(name)),
-            "a pipeline cannot read a dataset beside URLs, since this machine must cut them together. Give each URL as a pipe, as in \
-             <(curl -fsSL URL)"
+            "a pipeline cannot read a dataset beside URLs, since this machine must cut them together. Give each URL as \
+             --from-command 'curl -fsSL URL'"
         );
         for (name, contents) in datasets {
             recut.insert(name, LocalFile::of_dataset(&client, contents).await?);

@@ -14,7 +14,11 @@ use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::{
-    UsageError, dataset, given::GivenInput, output::Printer, submit_args::RepeatArgs, templates::NewArgs,
+    UsageError, dataset,
+    given::GivenInput,
+    output::Printer,
+    submit_args::{CommandArgs, RepeatArgs},
+    templates::NewArgs,
 };
 use crate::InputSource;
 
@@ -33,6 +37,8 @@ pub struct CheckArgs {
     pipeline: PathBuf,
     /// A small input for it
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    commands: CommandArgs,
     #[command(flatten)]
     sheet: SheetArgs,
     #[command(flatten)]
@@ -58,11 +64,11 @@ impl Command {
 
 impl CheckArgs {
     fn run(self) -> anyhow::Result<()> {
-        let Self { pipeline, files, sheet, repeats, mutations, seed, output } = self;
-        let given = sheet.or_files(&files)?;
-        let input = InputSource::inspect(&given.names)?;
+        let Self { pipeline, files, commands, sheet, repeats, mutations, seed, output } = self;
+        let given = sheet.or_files(&files)?.with_commands(&commands)?;
+        let input = given.inspect_locally()?;
         let user = read(&pipeline, Risk::default(), &given, &input)?;
-        let InputSource::Files(files) = input else { bail!("the check reads only local files and pipes") };
+        let InputSource::Files(files) = input else { bail!("the check reads only local files and commands") };
         repeats.check(&files)?;
         let files: Vec<_> = files.iter().map(|file| file.counted(&ProgressBar::hidden())).collect();
         let threads = thread::available_parallelism().map_or(1, NonZero::get);
@@ -173,7 +179,7 @@ impl PipelineFile {
 #[derive(clap::Args)]
 pub(super) struct SheetArgs {
     /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
-    #[arg(long, value_name = "SHEET", requires = "pipeline")]
+    #[arg(long, value_name = "SHEET", requires = "pipeline", conflicts_with = "from_command")]
     pub samples: Option<PathBuf>,
 }
 

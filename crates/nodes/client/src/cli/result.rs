@@ -18,7 +18,7 @@ use super::{
     pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
     query::Query,
     show,
-    submit_args::{KmerArgs, RepeatArgs},
+    submit_args::{CommandArgs, KmerArgs, RepeatArgs},
 };
 use crate::{
     InputSource, Rejection, Selection,
@@ -119,9 +119,11 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
 
 #[derive(clap::Args)]
 pub struct Reference {
-    /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, pipes, - or @LIST
-    #[arg(required_unless_present_any = ["pipeline", "samples"])]
+    /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, tar or zip archives of reads, - or @LIST
+    #[arg(required_unless_present_any = ["pipeline", "samples", "from_command"])]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    commands: CommandArgs,
     /// A new or empty folder for the result
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -145,11 +147,14 @@ pub struct Reference {
 
 impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let (params, given) = (self.kmer_args.params()?, self.sheet.or_files(&self.files)?);
-        let input = InputSource::inspect(&given.names)?;
+        let (params, given) =
+            (self.kmer_args.params()?, self.sheet.or_files(&self.files)?.with_commands(&self.commands)?);
+        let input = given.inspect_locally()?;
         let user = self.pipeline.read(Risk::default(), &given, &input)?;
         let InputSource::Files(files) = input else {
-            bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
+            bail!(
+                "the reference reads only local files and commands, as in --from-command 'aws s3 cp s3://BUCKET/KEY -'"
+            );
         };
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");

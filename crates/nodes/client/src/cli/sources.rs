@@ -14,7 +14,7 @@ use super::{
     dataset::{self, RoomArgs, SoundArgs},
     given::GivenInput,
     output::{Printer, bytes_bar, interruptible},
-    submit_args::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
+    submit_args::{CommandArgs, KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
 use crate::{JobRequest, params::SOURCE_SILENCE_MAX};
 
@@ -40,9 +40,11 @@ pub enum Command {
         /// Which source this is, from 0
         #[arg(long, value_name = "I")]
         source: u32,
-        /// Files, pipes or URLs, as for `job submit`
-        #[arg(required = true)]
+        /// Files or URLs, as for `job submit`
+        #[arg(required_unless_present = "from_command")]
         files: Vec<PathBuf>,
+        #[command(flatten)]
+        commands: CommandArgs,
         #[command(flatten)]
         read_args: ReadArgs,
     },
@@ -76,8 +78,8 @@ impl Command {
                 eprintln!("Then, within a week of the last one: assay job close {id}");
                 output.print(&json!({ "id": id }), id.to_string())
             }
-            Self::Add { id, source, files, read_args } => {
-                let mut given = GivenInput::of_files(&files)?;
+            Self::Add { id, source, files, commands, read_args } => {
+                let mut given = GivenInput::of_files(&files)?.with_commands(&commands)?;
                 dataset::refuse_among(&given.names)?;
                 let input = given.inspect(grid, None).await?;
                 let client = grid.connect()?;

@@ -19,7 +19,7 @@ use super::{
     pipeline::{self, PipelineFile, SheetArgs},
     risk::{Inherited, RiskArgs},
     show,
-    submit_args::{KmerArgs, ReadArgs, parse_name},
+    submit_args::{CommandArgs, KmerArgs, ReadArgs, parse_name},
     wait::{ensure_finalized, wait},
 };
 use crate::{
@@ -30,7 +30,7 @@ use crate::{
 /// It is no doc comment, because rustdoc would take its table for code.
 const FILES_HELP: &str = "\
 FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Each is one of:
-  PATH               a file or a pipe
+  PATH               a file, or a tar or zip archive of reads
   -                  the standard input
   @LIST              the names in the file LIST, one a line
   dataset:ID         an input that an earlier job has kept
@@ -46,8 +46,10 @@ const WIDTHS: &str =
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 #[command(mut_arg("samples", |arg| arg.requires(Resettable::Reset).help(SAMPLES_HELP)))]
 pub struct Submit {
-    #[arg(required_unless_present_any = ["pipeline", "samples"], help = FILES_HELP)]
+    #[arg(required_unless_present_any = ["pipeline", "samples", "from_command"], help = FILES_HELP)]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    commands: CommandArgs,
     /// What to call the job. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
     name: Option<String>,
@@ -135,7 +137,7 @@ impl Submit {
         Identity { key, name, resume, among }: Identity,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let risk = self.risk_args.risk()?;
-        let mut given = sheet.or_files(files)?;
+        let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
         let mut input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         if let Some(watch) = among.filter(|_| !self.read_args.repeats.allow_repeats) {
             input.change_pipes(|pipe| watch.over(pipe));

@@ -7,7 +7,7 @@ use assay_dataflow::JobId;
 use assay_tidewater::Params;
 
 use super::UsageError;
-use crate::{LocalFile, ReadOptions, repeats};
+use crate::{InputCommand, LocalFile, ReadOptions, repeats};
 
 #[derive(clap::Args)]
 pub struct ReadArgs {
@@ -27,6 +27,20 @@ impl ReadArgs {
     pub fn options(&self) -> ReadOptions {
         let threads = super::threads::count(self.threads);
         ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CommandArgs {
+    /// Run this program, with no shell, and read its output after FILES. Nothing counts unless it exits with 0. May be repeated
+    #[arg(long, value_name = "'TOOL ARGS'")]
+    from_command: Vec<String>,
+}
+
+impl CommandArgs {
+    /// It is not left to clap, whose errors would show the arguments.
+    pub fn parse(&self) -> Result<Vec<InputCommand>, UsageError> {
+        self.from_command.iter().map(|line| InputCommand::parse(line).map_err(UsageError)).collect()
     }
 }
 

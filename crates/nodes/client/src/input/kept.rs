@@ -36,7 +36,7 @@ impl LocalFile {
     pub(crate) fn dataset(&self) -> Option<&DatasetContents> {
         match &self.origin {
             Origin::Dataset(contents) => Some(contents),
-            Origin::ThisMachine | Origin::Result => None,
+            Origin::ThisMachine | Origin::Command { .. } | Origin::Result => None,
         }
     }
 

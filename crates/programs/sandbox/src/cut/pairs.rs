@@ -9,7 +9,7 @@ use std::{
 
 use assay_program::{CutError, InputFile, InputSummary, text::SequenceFormat};
 
-use super::{PartCutter, open};
+use super::PartCutter;
 use crate::params::InputSettings;
 
 const BATCH_BYTES: usize = 32 << 10;
@@ -81,7 +81,7 @@ fn parse(
 ) -> Result<InputSummary, CutError> {
     let mut send = |batch| to.send(batch).map_err(|_| io::ErrorKind::BrokenPipe.into());
     let mut batches = PartCutter::new(BATCH_BYTES, None, &mut send);
-    let summary = batches.add_sequences(open(input, file)?, SequenceFormat::Fastq)?;
+    let summary = batches.add_sequences(input, file, SequenceFormat::Fastq)?;
     batches.finish().map(|()| summary)
 }
 

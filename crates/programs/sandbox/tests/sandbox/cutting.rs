@@ -110,7 +110,7 @@ fn gzip_is_inflated_for_every_split_unless_the_pipeline_says_not_to() {
     }
     assert_eq!(cut("split.record_bytes = 1\ninflate = false", &[&gzip(b"a")]).unwrap(), [gzip(b"a")]);
     let zip = cut("split = 'lines'", &[b"PK\x03\x04..."]).unwrap_err().to_string();
-    assert_eq!(zip, "file0: line 1: is a zip archive; read it as <(unzip -p FILE)");
+    assert!(zip.starts_with("file0: line 1: is a zip archive, which is read only as"), "{zip}");
 }
 
 #[test]
@@ -127,16 +127,20 @@ fn malformed_sequences_are_refused_with_the_file_the_place_and_the_cause() {
     let chromosome = [&b">a\n"[..], &vec![b'A'; 40 << 20]].concat();
     let tar = gzip(&[&[b'a'; 257][..], b"ustar  \0"].concat());
     for (split, text, message) in [
-        ("fastq", &tar[..], "file0: line 1: is a tar archive; unpack it, or read it as <(tar -xOf FILE)"),
+        (
+            "fastq",
+            &tar[..],
+            "file0: as an archive: the tar data is damaged or cut short (the archive stops before its end marker)",
+        ),
         (
             "fastq",
             b"@HD\tVN:1.6\n@SQ\tSN:a\n@PG\n",
-            "file0: line 1: is SAM; read it as <(samtools fastq FILE)",
+            "file0: line 1: is SAM; read it with --from-command 'samtools fastq FILE'",
         ),
         (
             "fastq",
             &gzip(&gzip(b"BAM\x01")),
-            "file0: line 1: is compressed twice, as a .bam.gz is; read it as <(gzip -dc FILE)",
+            "file0: line 1: is compressed twice, as a .bam.gz is; read it with --from-command 'gzip -dc FILE'",
         ),
         ("fastq", b"@a\nAC\n+\nII\n@b\nAC\n", "file0: line 5: the file ends within this record"),
         ("fastq", b"@a\nAC\n+\nI\n", "file0: line 4: 1 qualities for 2 bases"),

@@ -14,7 +14,7 @@ use super::part::Packer;
 use crate::params::{PHRED_33, PHRED_64, Params};
 
 const NOT_PHRED_64: &str = "it has a quality that Phred+64 cannot have, though --quality-offset is 64. For a job with both \
-                            encodings, leave that out, and give each older file as <(seqtk seq -Q64 -V FILE)";
+                            encodings, leave that out, and give each older file with --from-command 'seqtk seq -Q64 -V FILE'";
 /// A read waits in memory for its qualities. The longest have a few million bases.
 const READ_BASES_MAX: usize = 64 << 20;
 

@@ -31,7 +31,9 @@ pub fn cut(
     let address = |file: &InputFile| ptr::from_ref(file).addr();
     let qualities = BTreeMap::from_iter(files.iter().map(|file| (address(file), FileQualities::default())));
     cut_in_parallel(&files, cutting, emit, |contents, parts| {
-        let of_file = &qualities[&address(contents.file())];
+        // A member of an archive is not among the files, and is read whole.
+        let of_member = FileQualities::default();
+        let of_file = qualities.get(&address(contents.file())).unwrap_or(&of_member);
         read(contents, params, of_file, Packer::new(params.k, packing, cutting.part_bytes, parts))
     })
 }

@@ -68,24 +68,24 @@ impl Compression {
         match self {
             _ if error.kind() == ErrorKind::UnexpectedEof => format!("the {name} data is cut short"),
             Self::Zstd if says("too much memory") => {
-                "needs over 128 MiB to unpack; read it as <(zstd -dc --long=31 FILE)".into()
+                "needs over 128 MiB to unpack; read it with --from-command 'zstd -dc --long=31 FILE'".into()
             }
             Self::Zstd if says("Dictionary mismatch") => {
-                "was compressed with a dictionary; read it as <(zstd -dc -D DICTIONARY FILE)".into()
+                "was compressed with a dictionary; read it with --from-command 'zstd -dc -D DICTIONARY FILE'".into()
             }
             Self::Zstd if says("Unknown frame descriptor") => {
-                "is in a format of zstd from before 0.8; read it as <(zstd -dc FILE)".into()
+                "is in a format of zstd from before 0.8; read it with --from-command 'zstd -dc FILE'".into()
             }
             Self::Zstd if says("corruption") => {
-                "the zstd data is corrupt, unless it needs a dictionary that it does not name. In that case, read it as \
-                 <(zstd -dc -D DICTIONARY FILE)"
+                "the zstd data is corrupt, unless it needs a dictionary that it does not name. In that case, read it with \
+                 --from-command 'zstd -dc -D DICTIONARY FILE'"
                     .into()
             }
             Self::Xz if error.kind() == ErrorKind::OutOfMemory => {
-                "needs over 128 MiB to unpack; read it as <(xz -dc FILE)".into()
+                "needs over 128 MiB to unpack; read it with --from-command 'xz -dc FILE'".into()
             }
             Self::Xz if says("unsupported") => {
-                format!("has a feature of xz that assay lacks ({error}); read it as <(xz -dc FILE)")
+                format!("has a feature of xz that assay lacks ({error}); read it with --from-command 'xz -dc FILE'")
             }
             _ => format!("the {name} data is corrupt ({error})"),
         }

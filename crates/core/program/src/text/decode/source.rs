@@ -54,7 +54,7 @@ impl Source {
             }
             None => format!(
                 "the {name} data is whole up to here, but other bytes follow: an index, another file, or damage. If they \
-                 hold no reads, read it as <({name} -dc FILE)"
+                 hold no reads, unpack it with `{name} -dc FILE > NEW`, and give that file"
             ),
         };
         Err(Damaged(cause).into())

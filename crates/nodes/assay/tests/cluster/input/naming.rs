@@ -1,5 +1,7 @@
 //! Every way to name the same files gives their root, and a command that is repeated finds its job.
 
+mod archives;
+mod commands;
 mod datasets;
 mod keys;
 mod older_keys;

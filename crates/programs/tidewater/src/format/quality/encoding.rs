@@ -89,7 +89,7 @@ impl Qualities {
         let in_encoding = |zero: u8| format!("{} to {}", lowest - i16::from(zero), highest - i16::from(zero));
         format!(
             "its qualities look like Phred+64, from {}, but could be Phred+33, from {}. Say which, with --quality-offset 64 \
-             or --quality-offset 33. If files of both kinds were joined, give the older as <(seqtk seq -Q64 -V FILE)",
+             or --quality-offset 33. If files of both kinds were joined, give the older with --from-command 'seqtk seq -Q64 -V FILE'",
             in_encoding(PHRED_64),
             in_encoding(PHRED_33),
         )

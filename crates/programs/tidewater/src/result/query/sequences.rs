@@ -39,7 +39,7 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F
             finished: Vec::new(),
             failure: None,
         };
-        let read = InputContents::open(file).and_then(|contents| read_records(contents, None, &mut reader));
+        let read = InputContents::read_sequences(file, |contents| read_records(contents, None, &mut reader));
         if let Some(failure) = reader.failure {
             return Err(failure);
         }
