@@ -60,6 +60,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
 | [rotation](rotation.md) | Changing the signing key and the tally secret under running jobs, and what that is worth after a theft. |
 | [parents-risk](parents-risk.md) | How a receipt carries the risk of the results that its job read. |
+| [stated-sound](stated-sound.md) | Refusing input that an old release may have misread, unless its submitter vouches for it in the receipt. |
 | [user-seals](user-seals.md) | Running a stranger's check beside the grid's secrets, and noticing when it is unsound. |
 | [kinship](kinship.md) | All-pairs genetic distance, sealed by Freivalds' test, and what the trusted side then costs. |
 | [third-pipeline](third-pipeline.md) | Writing a sealed pipeline from the guide alone, and why fuel does not bound a hostile seal's time. |

@@ -18,12 +18,15 @@ if TYPE_CHECKING:
 
 
 class Coverage(TypedDict):
-    """What a result has of one sequence. The median counts each k-mer that is not solid as 0."""
+    """What a result has of one sequence. The median counts each k-mer that is not solid as 0.
+
+    A sequence with no k-mer, such as a protein, cannot be looked up, and has None for both.
+    """
 
     name: str
     kmers: int
-    solid: int
-    median_count: int
+    solid: int | None
+    median_count: int | None
 
 
 class Searchable(ABC):

@@ -419,6 +419,11 @@ impl State {
     /// Ends an attempt, however it went, and tells its runner.
     pub fn end_attempt(&mut self, id: AttemptId) {
         let Some(attempt) = self.attempts.remove(&id) else { return };
+        if attempt.kind.runs_kernel() && !attempt.is_reported && self.laps.len() < crate::stopwatch::LAPS_MAX
+        {
+            let took_ms = (self.now - attempt.started).as_millis().try_into().unwrap_or(u32::MAX);
+            self.laps.push((attempt.job, attempt.task, crate::Lap::Dropped { took_ms }));
+        }
         self.fleet.unload(&attempt);
         self.job_mut(attempt.job).uncount_attempt(&attempt);
         self.dirty.insert((attempt.job, attempt.task));

@@ -22,6 +22,11 @@ pub enum Lap {
         /// The time since its commitment.
         sealing_ms: u32,
     },
+    /// A run of it has ended with no recorded answer: a rival won, its worker left, or it failed. It is sent from format 8 on.
+    Dropped {
+        /// The time since it was assigned.
+        took_ms: u32,
+    },
 }
 
 /// Which lap a task is on, and since when.
@@ -41,6 +46,9 @@ impl Stopwatch {
         }
     }
 }
+
+/// Laps beyond this many are dropped, unless somebody takes them. The leader does so five times a second.
+pub(crate) const LAPS_MAX: usize = 1 << 16;
 
 /// Laps, in the order in which they ended.
 pub type Laps = Vec<(JobId, TaskId, Lap)>;

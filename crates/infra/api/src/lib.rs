@@ -41,7 +41,8 @@ pub use grid::{
 };
 pub use problem::{Cause, Problem};
 pub use profile::{
-    JobProfile, Limit, Period, ProfileQuery, ResourceUse, Roofline, StageProfile, TaskProfile, TaskTimes,
+    DroppedRuns, JobProfile, Limit, Period, ProfileQuery, ResourceUse, Roofline, StageProfile, TaskProfile,
+    TaskTimes,
 };
 pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,

@@ -19,10 +19,22 @@ pub struct JobProfile {
     pub resources: Vec<ResourceUse>,
     /// What limited the job when, in order.
     pub periods: Vec<Period>,
+    /// The runs that no task's times include.
+    #[serde(default)]
+    pub dropped: DroppedRuns,
     /// In the pipeline's order.
     pub stages: Vec<StageProfile>,
     /// If they were asked for, up to [`ProfileQuery::TASKS_MAX`] finished tasks, in the pipeline's order.
     pub tasks: Vec<TaskProfile>,
+}
+
+/// Runs that were assigned, and ended with no recorded answer: a rival won, the worker left, or they failed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DroppedRuns {
+    /// How many there were.
+    pub runs: u64,
+    /// How long they went on, in all.
+    pub milliseconds: u64,
 }
 
 /// Which tasks to list in a [`JobProfile`].

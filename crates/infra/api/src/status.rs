@@ -182,6 +182,9 @@ pub struct Activity {
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
     pub running: u64,
+    /// The runs that `progress` leaves out. A coordinator knows only those that it has seen since it started.
+    #[serde(default)]
+    pub dropped: crate::DroppedRuns,
     /// Attempts that wait for a free worker.
     pub queued_for_workers: u32,
     /// Attempts that wait for a free notary.
@@ -314,4 +317,17 @@ pub struct StatusQuery {
     /// an id needs 8 digits.
     #[serde(default)]
     pub to_change: bool,
+}
+
+#[test]
+fn the_place_of_a_pipelines_table_of_samples_is_no_parameter() {
+    let program = |attachments| ProgramRef {
+        name: "any".into(),
+        version: 1,
+        params: r#"{"samples":1}"#.into(),
+        attachments,
+        seals: Default::default(),
+    };
+    assert_eq!(numeric_params(&program(vec![])).len(), 1);
+    assert!(numeric_params(&program(vec![assay_commitment::PieceRef::of(b"module")])).is_empty());
 }

@@ -92,6 +92,28 @@ fn malformed_reads_are_named_and_leave_no_result() {
 }
 
 #[test]
+fn no_figure_is_printed_that_could_pass_for_an_absence() {
+    let shell = Shell::new();
+    for (out, flags) in [("all", "--min-count 1"), ("solid", ""), ("good", "--min-count 1 --min-quality 20")]
+    {
+        assert_eq!(shell.run(&format!("reference --k 11 {flags} --out {out} reads.fa")).0, 0);
+    }
+    for other in ["solid", "good"] {
+        let matrix = format!("result export matrix all {other}");
+        assert!(shell.complaints(&[&matrix]).contains("all has --min-count 1 and --min-quality 0, but"));
+        assert_eq!([shell.run(&matrix).0, shell.run(&format!("{matrix} --allow-mixed")).0], [1, 0]);
+    }
+
+    let (query, unsearchable) =
+        ("result query all --fasta q.fa", ">protein\nMSLYRRLVLLSCLSWPLAGF\n>primer\nCGTACGTT\n");
+    shell.write("q.fa", unsearchable);
+    assert!(shell.complaints(&[query]).contains("2 sequences cannot be looked up"));
+    assert_eq!(shell.run(query).0, 1);
+    shell.write("q.fa", &format!("{unsearchable}>absent\nAAAAAAAAAAA\n"));
+    assert_eq!(shell.run(query).1, "protein\t0\tNA\tNA\nprimer\t0\tNA\tNA\nabsent\t1\t0\t0\n");
+}
+
+#[test]
 fn a_merged_result_names_its_parents_and_serves_as_any_other_but_unsigned() {
     let shell = Shell::new();
     shell.write("june.fa", ">three\nCGTACGTTGCATT\n");

@@ -124,6 +124,10 @@ impl Ancestry {
         Self { inputs, ..self }
     }
 
+    fn min_qualities_in_words(&self) -> String {
+        Vec::from_iter(self.min_qualities.iter().map(u64::to_string)).join(" and ")
+    }
+
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
     pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>, allow_repeats: bool) -> anyhow::Result<Self> {
         for (at, input) in inputs.iter().enumerate() {
@@ -145,6 +149,18 @@ impl Ancestry {
             parents: inputs.into_iter().map(|input| input.parent).collect(),
         })
     }
+}
+
+/// The `--min-quality` of the result in `dir`, in words. A merge may have several.
+pub(crate) fn min_qualities_of(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<String> {
+    let ancestry = match (Origin::read(dir)?, read_receipt(dir, pinned)) {
+        (Some(origin), _) => origin.ancestry,
+        (None, Err(Rejection::NoReceipt(_))) => Ancestry::counted(0),
+        (None, signed) => {
+            Ancestry::counted(Params::from_json(&signed?.receipt.program.params)?.min_quality.into())
+        }
+    };
+    Ok(ancestry.min_qualities_in_words())
 }
 
 fn check_reads_are_distinct(inputs: &[MergeInput]) -> anyhow::Result<()> {
@@ -231,9 +247,7 @@ impl MergeInput {
         if rule != MergeRule::Sum {
             return Ok(());
         }
-        let [quality, other_quality] = [self, other].map(|input| {
-            Vec::from_iter(input.ancestry.min_qualities.iter().map(u64::to_string)).join(" and ")
-        });
+        let [quality, other_quality] = [self, other].map(|input| input.ancestry.min_qualities_in_words());
         ensure!(
             quality == other_quality,
             "{name} was counted with --min-quality {quality}, but {other_name} with {other_quality}, so no count of their reads \

@@ -23,7 +23,7 @@ impl TaskRecords {
                 *record = Some([queueing_ms, fetching_ms, computing_ms, 0])
             }
             (Lap::Checked { sealing_ms }, Some([.., sealing])) => *sealing = sealing_ms,
-            (Lap::Checked { .. }, None) => {}
+            (Lap::Checked { .. }, None) | (Lap::Dropped { .. }, _) => {}
         }
     }
 

@@ -7,10 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use assay_api::{JobProfile, ProfileQuery};
+use assay_api::{DroppedRuns, JobProfile, ProfileQuery};
 use assay_dataflow::JobId;
 use assay_ledger::{Ending, Job, Ledger};
-use assay_scheduler::{Busy, JobActivity, Laps};
+use assay_scheduler::{Busy, JobActivity, Lap, Laps};
 use serde::{Serialize, Serializer};
 
 use crate::{
@@ -43,6 +43,7 @@ pub struct Timeline {
     /// The latest leader's own count.
     reported: Busy,
     tasks: Arc<TaskRecords>,
+    dropped: DroppedRuns,
 }
 
 /// The seconds since the job was submitted, the bytes moved by then, and the runs under way in each stage.
@@ -82,7 +83,12 @@ impl Timelines {
     /// Adds the times of tasks. Call it with every report of the leader's.
     pub fn note_laps(&mut self, laps: &Laps) {
         for &(job, task, lap) in laps {
-            Arc::make_mut(&mut self.jobs.entry(job).or_default().tasks).note(task, lap);
+            let timeline = self.jobs.entry(job).or_default();
+            if let Lap::Dropped { took_ms } = lap {
+                timeline.dropped.runs += 1;
+                timeline.dropped.milliseconds += u64::from(took_ms);
+            }
+            Arc::make_mut(&mut timeline.tasks).note(task, lap);
             self.may_have_ended = true;
         }
     }
@@ -99,6 +105,11 @@ impl Timelines {
                 newer_tasks += self.jobs[id].tasks.size();
             }
         }
+    }
+
+    /// The job's dropped runs, as far as this coordinator has seen them.
+    pub fn dropped_runs(&self, job: JobId) -> DroppedRuns {
+        self.jobs.get(&job).map(|timeline| timeline.dropped).unwrap_or_default()
     }
 
     /// The job's timeline, which is empty if this coordinator never saw the job run.
@@ -122,6 +133,7 @@ impl Timeline {
             roofline: limits::roofline(self.usage.busy),
             resources: limits::resources(self.usage.busy),
             periods: limits::periods(&usages, seconds),
+            dropped: self.dropped,
             stages: self.tasks.stages(&job.pipeline),
             tasks: tasks.take(ProfileQuery::TASKS_MAX).collect(),
         }

@@ -10,14 +10,14 @@ const row = (tag, name, ...numbers) =>
   element("tr", {}, element(tag, { className: "text" }, name), numbers.map((number) => element(tag, {}, number)));
 
 function draw(text, found, { params, grid_key }) {
-  const share = ({ kmers, solid }) => (kmers ? ` (${Math.floor((100 * solid) / kmers)}%)` : "");
-  const rows = found.map((it) => row("td", isolated(it.name), count(it.kmers), count(it.solid) + share(it), count(it.median_count)));
+  const figures = ({ kmers, solid, median_count }) => (kmers ? [`${count(solid)} (${Math.floor((100 * solid) / kmers)}%)`, count(median_count)] : ["–", "–"]);
+  const rows = found.map((it) => row("td", isolated(it.name), count(it.kmers), ...figures(it)));
   const head = row("th", "Sequence", "K\u2011mers", "Solid", "Median count");
   show(
     "found",
     element("table", {}, element("thead", {}, head), element("tbody", {}, rows)),
-    found.length === 1 && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
-    found.some(({ kmers }) => kmers === 0) && alert(`A sequence has no k-mer unless ${params.k} letters in a row are all A, C, G or T.`),
+    found.length === 1 && found[0].name === "sequence" && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
+    found.some(({ kmers }) => kmers === 0) && alert(`A sequence cannot be looked up unless ${params.k} letters in a row are all A, C, G or T.`),
     note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the receipt:`),
     element("code", {}, `assay result query ${location.origin}${location.pathname} --fasta FILE --grid-key ${grid_key}`),
   );

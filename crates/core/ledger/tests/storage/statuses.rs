@@ -55,3 +55,18 @@ fn the_statuses_of_jobs_without_data_are_bounded_in_bytes() {
     assert!(bytes <= STATUSES_KEPT_MAX * (8 << 10), "{bytes} bytes");
     assert!(grid.ledger.job(JobId(1)).is_some() && grid.ledger.job(JobId(2999)).is_some());
 }
+
+#[test]
+fn a_receipt_keeps_its_folders_only_if_its_job_began_before_format_8() {
+    let mut grid = Grid::in_format(7);
+    for job in [1, 2] {
+        grid.open(job);
+        grid.submit(job, &[]);
+        grid.activate(8);
+    }
+    grid.reload();
+    assert_eq!(
+        [1, 2].map(|id| grid.ledger.receipt_has_folders(grid.ledger.job(JobId(id)).unwrap())),
+        [true, false]
+    );
+}

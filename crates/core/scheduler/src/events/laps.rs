@@ -8,11 +8,8 @@ use assay_protocol::{AttemptId, AttemptKind};
 use crate::{
     policy::seals,
     state::{AttemptState, SlotPool, State},
-    stopwatch::{Lap, Stopwatch},
+    stopwatch::{LAPS_MAX, Lap, Stopwatch},
 };
-
-/// Laps beyond this many are dropped, unless somebody takes them. The leader does so five times a second.
-const LAPS_MAX: usize = 1 << 16;
 
 /// Notes an attempt whose outcome the ledger has taken.
 pub(super) fn note_outcome(state: &mut State, running: &Job, attempt: AttemptId) {

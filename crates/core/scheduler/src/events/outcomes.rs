@@ -67,6 +67,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             if kind == AttemptKind::Restore {
                 state.count_failure(job, task, runner);
             }
+            // Its answer is recorded, so it does not end as a dropped run.
+            state.attempts.entry(id).and_modify(|attempt| attempt.is_reported = true);
         }
         None => {}
         // The notary's inputs were replaced under it. If that counted as a failure, liars that are caught one after

@@ -52,6 +52,21 @@ fn a_profile_blames_slow_uplinks_and_has_every_tasks_times_after_the_leader_is_l
 }
 
 #[test]
+fn a_status_and_a_profile_count_the_runs_that_gave_no_answer() {
+    let (cluster, reads) =
+        (cluster("--coordinators 1 --notaries 1 --workers 1 --liars sink=1"), Reads::new("100K", 1));
+    let job = reads.submit(&cluster, "");
+    let activity = || cluster.status(job).map(|status| status.activity);
+    let timeout = std::time::Duration::from_secs(300);
+    until("a run to begin", timeout, || Ok((activity()?.running > 0).then_some(()))).unwrap();
+    says(&cluster, &format!("job cancel {job}"));
+    until("its end to be counted", timeout, || Ok((activity()?.dropped.runs > 0).then_some(()))).unwrap();
+    for report in ["status", "profile"] {
+        assert!(says(&cluster, &format!("job {report} {job}")).contains("began and gave no answer"));
+    }
+}
+
+#[test]
 fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
     let (cluster, reads) = (cluster("--workers 4 --liars always=1"), Reads::new("2M", 1));
     let job = reads.submit(&cluster, "--mappers 8 --reducers 8");

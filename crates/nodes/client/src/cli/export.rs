@@ -1,15 +1,18 @@
 //! `assay result export`.
 
 use std::{
+    fs,
     io::{self, IsTerminal},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
-use assay_tidewater::{Export as Text, Machine};
+use anyhow::ensure;
+use assay_tidewater::{Export as Text, Machine, Params};
 
 use super::{
     UsageError, connect::GridKeyArgs, graphs::open_each, machine::MachineArgs, output::unless_reader_left,
 };
+use crate::origin::min_qualities_of;
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -18,6 +21,9 @@ pub struct Export {
     /// The folder that `assay job fetch` or `assay result merge` wrote. A matrix takes several
     #[arg(required = true, value_name = "DIR")]
     dirs: Vec<PathBuf>,
+    /// Make a matrix of results that differ in --min-count or --min-quality, so that a 0 means something else in each column
+    #[arg(long)]
+    allow_mixed: bool,
     #[command(flatten)]
     machine: MachineArgs,
     #[command(flatten)]
@@ -47,13 +53,40 @@ impl Export {
             .into());
         }
         self.machine.run(|machine| {
-            open_each(&self.dirs, &self.pin)?.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
+            let checkers = open_each(&self.dirs, &self.pin)?;
+            if self.dirs.len() > 1 && !self.allow_mixed {
+                self.check_counted_alike()?;
+            }
+            checkers.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
             // A bar would be drawn into the text.
             let quiet = Machine { progress: &|_, _| (), ..machine.clone() };
             match self.print(if io::stdout().is_terminal() { &quiet } else { machine }) {
                 Err(assay_tidewater::Error::Output(error)) => unless_reader_left(Err(error)),
                 printed => Ok(printed?),
             }
+        })
+    }
+
+    fn check_counted_alike(&self) -> anyhow::Result<()> {
+        let pinned = self.pin.grid_key()?;
+        let thresholds = |dir: &Path| {
+            let min_count = Params::from_json(&fs::read_to_string(dir.join("summary.json"))?)?.min_count;
+            anyhow::Ok(format!(
+                "--min-count {min_count} and --min-quality {}",
+                min_qualities_of(dir, pinned)?
+            ))
+        };
+        let first = thresholds(&self.dirs[0])?;
+        self.dirs[1..].iter().try_for_each(|dir| {
+            let other = thresholds(dir)?;
+            ensure!(
+                first == other,
+                "{} has {first}, but {} has {other}, so their columns would differ even for the same reads. Count them alike, or \
+                 give --allow-mixed",
+                self.dirs[0].display(),
+                dir.display()
+            );
+            Ok(())
         })
     }
 

@@ -2,9 +2,9 @@
 
 use assay_api::{JobProfile, Period, StageProfile, TaskProfile, TaskTimes};
 
-use super::show::table;
+use super::show::{dropped_runs, table};
 
-const TIMES: &str = "QUEUEING\tFETCHING\tCOMPUTING\tSEALING";
+const TIMES: &str = "QUEUEING\tFETCHING\tCOMPUTING\tCHECKING";
 
 pub fn text(profile: &JobProfile) -> String {
     let JobProfile { periods, stages, tasks, .. } = profile;
@@ -19,7 +19,7 @@ pub fn text(profile: &JobProfile) -> String {
         ("STAGE", tasks.iter().collect())
     };
     let parts = [
-        headline(profile),
+        headline(profile) + &dropped_runs(profile.dropped),
         table("FROM\tTO\tBUSY\tTHE LIMIT", periods, "", period),
         table(&format!("MEAN OF\tTASKS\t{TIMES}"), stages, "", stage),
         table(&format!("{heading}\tTASK\t{TIMES}"), &listed, "", task),

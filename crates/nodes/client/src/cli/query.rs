@@ -16,7 +16,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 use super::{
     connect::GridArgs,
     graphs::open_graph,
-    output::{Printer, unless_reader_left},
+    output::{Printer, count, unless_reader_left},
 };
 use crate::{LocalFile, remote_graph::RemoteGraph};
 
@@ -31,7 +31,7 @@ pub struct Query {
     #[arg(required_unless_present = "fasta", value_name = "KMER")]
     kmers: Vec<String>,
     /// For each sequence in this file, print its name, how many k-mers it has, how many of them are solid, and the median
-    /// of their counts. K-mers with an N are left out
+    /// of their counts. K-mers with an N are left out, and a sequence with no k-mer gets NA
     #[arg(long, value_name = "FILE", conflicts_with = "kmers")]
     fasta: Option<PathBuf>,
     #[command(flatten)]
@@ -44,6 +44,15 @@ pub struct Query {
 struct KmerCount<'a> {
     kmer: &'a str,
     count: u64,
+}
+
+/// A sequence with no k-mer has no figures, since 0 would say that it is absent.
+#[derive(Serialize)]
+struct SequenceRow {
+    name: String,
+    kmers: u64,
+    solid: Option<u64>,
+    median_count: Option<u64>,
 }
 
 impl Query {
@@ -92,12 +101,7 @@ impl Query {
         let search = Search::new(params, threads, answer);
         if let Some(fasta) = &self.fasta {
             let file = LocalFile::inspect(fasta)?.counted(&ProgressBar::hidden());
-            return self.print(
-                &search.coverage(&file)?,
-                |out, Coverage { name, kmers, solid, median_count }| {
-                    writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}")
-                },
-            );
+            return self.print_coverage(search.coverage(&file)?, params.k);
         }
         let stdin;
         let sequences: Vec<&str> = if self.kmers == ["-"] {
@@ -117,6 +121,30 @@ impl Query {
         let kmers = sequences.iter().flat_map(|text| (k..=text.len()).map(|end| &text[end - k..end]));
         let rows: Vec<_> = kmers.zip(counts).map(|(kmer, count)| KmerCount { kmer, count }).collect();
         self.print(&rows, |out, KmerCount { kmer, count }| writeln!(out, "{kmer}\t{count}"))
+    }
+
+    fn print_coverage(&self, found: Vec<Coverage>, k: u32) -> anyhow::Result<()> {
+        let unsearched = Vec::from_iter(found.iter().filter(|it| it.kmers == 0));
+        if let Some(first) = unsearched.first() {
+            let why = format!(
+                "{} cannot be looked up, such as {:?}. A sequence needs {k} letters in a row that are A, C, G or T, which a protein or \
+                 a short primer lacks",
+                count(unsearched.len() as u64, "sequence"),
+                first.name
+            );
+            ensure!(unsearched.len() < found.len(), why);
+            eprintln!("warning: {why}");
+        }
+        let rows = Vec::from_iter(found.into_iter().map(|Coverage { name, kmers, solid, median_count }| {
+            let [solid, median_count] = [solid, median_count].map(|it| (kmers > 0).then_some(it));
+            SequenceRow { name, kmers, solid, median_count }
+        }));
+        self.print(&rows, |out, SequenceRow { name, kmers, solid, median_count }| {
+            match solid.zip(*median_count) {
+                Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),
+                None => writeln!(out, "{name}\t{kmers}\tNA\tNA"),
+            }
+        })
     }
 
     /// Programs read these lines, so their tabs are not turned into aligned columns.

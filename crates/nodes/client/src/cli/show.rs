@@ -6,9 +6,9 @@ use std::{
 };
 
 use assay_api::{
-    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Evidence, Explanation, Fleet, FleetReach,
-    HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
-    PendingRequest, RemainingRisk, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, DroppedRuns, Evidence, Explanation, Fleet,
+    FleetReach, HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState,
+    OnlineWorker, PendingRequest, RemainingRisk, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
@@ -152,9 +152,19 @@ pub fn status(status: &JobStatus) -> String {
         about += &format!("\nrisk of collusion\t{}", risk::chance(status.collusion_risk));
     }
     format!(
-        "{}\n\n{about}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated",
-        headline(status)
+        "{}\n\n{about}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated{}",
+        headline(status),
+        dropped_runs(status.activity.dropped)
     )
+}
+
+/// A further line, if there were any.
+pub fn dropped_runs(DroppedRuns { runs, milliseconds }: DroppedRuns) -> String {
+    if runs == 0 {
+        return String::new();
+    }
+    let (runs, time) = (count(runs, "more run"), rough_time(milliseconds.div_ceil(1000)));
+    format!("\n{runs} began and gave no answer that was used, in {time} altogether.")
 }
 
 pub fn jobs(jobs: &[JobStatus]) -> String {

@@ -80,7 +80,9 @@ fn progress(progress: ledger::JobProgress) -> JobProgress {
 pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
+    let dropped = shared.timelines().dropped_runs(job.id);
     Activity {
+        dropped,
         data_lost: has_lost_data(job, shared),
         dataset_lost: shared.replica.peek(|ledger| shared.notary_alerts.has_lost_dataset(ledger, job)),
         waits_for_turn: false,

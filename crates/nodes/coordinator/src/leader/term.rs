@@ -212,6 +212,10 @@ impl Term {
         let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
         let roster = &self.shared.config.roster;
+        let mut laps = self.scheduler.take_laps();
+        if self.shared.replica.peek(|ledger| ledger.format()) < 8 {
+            laps.retain(|(.., lap)| !matches!(lap, assay_scheduler::Lap::Dropped { .. }));
+        }
         let view = View {
             fleet: Fleet {
                 workers: workers.into(),
@@ -227,7 +231,7 @@ impl Term {
             },
             running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
             jobs,
-            laps: self.scheduler.take_laps(),
+            laps,
             builds: self.routes.gateway_builds().chain(notary_builds).collect(),
             rosters: crate::newest_roster::Survey::of(&self.routes.gateway_rosters()),
             gateways: self.routes.gateways().collect(),

@@ -86,7 +86,7 @@ pub async fn search(
 }
 
 fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Coverage>, Error> {
-    let pasted = Pasted::read(text, index.graph.params().k);
+    let pasted = Pasted::read(text, index.graph.params().k).map_err(Error::Invalid)?;
     if pasted.letters > SEARCH_LETTERS_MAX {
         return Err(too_much());
     }
