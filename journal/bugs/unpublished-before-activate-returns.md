@@ -3,8 +3,9 @@
 - **Found by** an independent attack on the fixes of restores.
 - **How it showed:** Upgrade, back up, unpublish, activate and restore. The result is public.
 - **Cause:** The migration gives no standing to what is not published, so no list has it.
-- **Fix:** A list notes each result that it has seen public and that no longer is, and a restore turns those into bars.
-  Our first fix took a result for withdrawn if no ledger of format 6 had had it public. An independent check showed that this hid a result which nobody had unpublished, after two restores. It also missed a withdrawal after a restore, and one with no activation since. We undid it.
-  **Still open for what an earlier release unpublished in format 5 or before.** Nothing recorded that, and it cannot be told from a publication that a restore has undone.
-- **Test:** `a_list_hides_what_it_has_seen_withdrawn_in_format_5_and_nothing_else`; [`unpublished-before-activate-returns`](../../tests/known-bugs/unpublished-before-activate-returns), which is expected to fail with `--by-earlier-release`.
-- **Cost:** An id in each list for each published result. A coordinator that was down while a result was published again in format 5 hides it after a restore.
+- **Fix:** After a whole restore, a result stays public only if some coordinator's list has it as public, with at least the ledger's count. All others are hidden until they are published again. That also covers a grid whose disks are all lost.
+  Our first fix took a result for withdrawn if no ledger of format 6 had had it public. An independent check showed that this hid a result which nobody had unpublished, after two restores. We undid it.
+  The second noted each result that a list had seen public and that no longer was. It could not know what an earlier release had unpublished, and is deleted.
+  Hiding results only until `assay cluster confirm` was weighed. They would be public afterwards all the same.
+- **Test:** `after_a_restore_that_no_list_survives_nothing_is_public_until_it_is_published_again`; [`unpublished-before-activate-returns`](../../tests/known-bugs/unpublished-before-activate-returns), also with `--by-earlier-release`.
+- **Cost:** After the loss of every coordinator's disk, cited links are broken until each result is published again.

@@ -57,7 +57,11 @@ impl Ledger {
     pub fn standings(&self) -> impl Iterator<Item = (Barrable, Standing)> {
         let suspended = self.members.accounts().filter(|(_, account)| account.suspended);
         let suspended = suspended.map(|(_, account)| Barrable::Account(account.name.clone()));
-        let subjects = suspended.chain(self.added.standings.keys().cloned());
+        // What was published before format 6 has no record.
+        let published =
+            self.jobs().filter(|job| job.publication.is_some()).map(|job| Barrable::Result(job.id));
+        let uncounted = published.filter(|subject| !self.added.standings.contains_key(subject));
+        let subjects = suspended.chain(uncounted).chain(self.added.standings.keys().cloned());
         subjects.filter_map(|subject| self.standing(&subject).map(|standing| (subject, standing)))
     }
 

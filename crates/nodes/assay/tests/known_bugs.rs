@@ -313,6 +313,7 @@ fn a_host_with_a_new_disk_serves_nothing_barred_after_the_restore_of_a_backup_of
 fn restores_and_installs_undo_nothing_across_the_upgrade_from_0_6_0() {
     let scripts = [
         "unpublished-before-activate-returns",
+        "unpublished-before-activate-returns --by-earlier-release",
         "activate-hides-published-result",
         "authority-replaced-by-older-release-returns",
         "upgraded-host-has-no-spare",

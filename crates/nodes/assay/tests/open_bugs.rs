@@ -63,8 +63,3 @@ fn upgraded_job_fails_for_filled_disk() {
 fn nested_passes_on_small_notaries() {
     expect_failure("nested-passes-on-small-notaries", "has not ended");
 }
-
-#[test]
-fn unpublished_by_an_earlier_release_returns() {
-    expect_failure_after("0.6.0", "unpublished-before-activate-returns --by-earlier-release", "public=True");
-}

@@ -4,6 +4,8 @@
 //! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
 //! From format 6 on it has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
+//!
+//! No backup knows what was unpublished after it. So after a whole restore a result stays public only if some list vouches for that.
 
 pub(crate) mod peers;
 
@@ -20,7 +22,6 @@ use std::{
 use anyhow::Context;
 use assay_api::{Cause, Problem};
 use assay_commitment::Hash;
-use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Admin, Barrable, Command, Ledger, Standing};
 use assay_protocol::Incarnation;
@@ -45,7 +46,9 @@ pub fn keep_barred(dir: &Path) -> io::Result<()> {
         return Ok(());
     }
     match fs::rename(dir.join(FILE_NAME), dir.join(BARRED_BEFORE_RESTORE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            replace(dir, BARRED_BEFORE_RESTORE, &serde_json::to_string(&List::default())?)
+        }
         renamed => renamed,
     }
 }
@@ -61,12 +64,9 @@ struct List {
     /// Those of accounts, while the ledger is of a format that counts no pardons. They could pass for later than one.
     #[serde(default)]
     dormant: BTreeSet<(Barrable, Standing)>,
-    /// The results that were public when it last looked at this ledger.
+    /// Whether a restore has left it, or any list that it includes, and the ledger has yet to be held against that.
     #[serde(default)]
-    public: BTreeSet<JobId>,
-    /// Those that it has seen public there, and that no longer are. A ledger has no record of that before format 6.
-    #[serde(default)]
-    withdrawn: BTreeSet<JobId>,
+    is_of_restore: bool,
 }
 
 impl List {
@@ -80,8 +80,7 @@ impl List {
         self.accounts.extend(other.accounts);
         self.standings.extend(other.standings);
         self.dormant.extend(other.dormant);
-        self.public.extend(other.public);
-        self.withdrawn.extend(other.withdrawn);
+        self.is_of_restore |= other.is_of_restore;
         // Of equal keys the map keeps the last, which is the latest.
         self.standings = BTreeMap::from_iter(self.standings).into_iter().collect();
         self
@@ -99,20 +98,7 @@ impl List {
             let woken = kept.dormant.extract_if(.., |(it, _)| suspended(it));
             kept.standings.extend(woken.map(|(it, standing)| (it, standing.barred())));
         }
-        let public = ledger.jobs().filter(|job| job.publication.is_some()).map(|job| job.id).collect();
-        kept.withdrawn = &(&kept.withdrawn | &kept.public) - &public;
-        kept.public = public;
         kept.union(Self::of(ledger))
-    }
-
-    /// The list for a ledger that has gone back. What was last seen withdrawn is barred, and nothing has been seen public yet.
-    fn after_restore(mut self) -> Self {
-        let mut latest = BTreeMap::from_iter(self.standings);
-        for id in std::mem::take(&mut self.withdrawn) {
-            let standing = latest.entry(Barrable::Result(id)).or_default();
-            *standing = standing.barred();
-        }
-        Self { standings: latest.into_iter().collect(), public: BTreeSet::new(), ..self }
     }
 
     fn of(ledger: &Ledger) -> Self {
@@ -156,6 +142,18 @@ impl List {
             .collect()
     }
 
+    /// The list that bars each published result of which this one knows less than `ledger` does.
+    fn unvouched_in(&self, ledger: &Ledger) -> Self {
+        let (listed, own) =
+            (BTreeMap::from_iter(self.standings.clone()), BTreeMap::from_iter(ledger.standings()));
+        let published = ledger.jobs().filter(|job| job.publication.is_some());
+        let bars = published.map(|job| Barrable::Result(job.id)).filter_map(|result| {
+            let own = own.get(&result).copied().unwrap_or_default();
+            (listed.get(&result) < Some(&own)).then(|| (result, own.barred()))
+        });
+        Self { standings: bars.collect(), ..Self::default() }
+    }
+
     fn recalls_for(&self, ledger: &Ledger) -> Vec<Command> {
         self.standings.iter().filter_map(|(subject, listed)| ledger.due_recall(subject, *listed)).collect()
     }
@@ -193,9 +191,8 @@ impl Barred {
         });
         let is_restored = before_restore.is_some();
         let list = saved.unwrap_or_default().union(before_restore.unwrap_or_default());
-        let list = if is_restored { list.after_restore() } else { list };
         Ok(Self {
-            before_restore: is_restored.then(|| list.clone()),
+            before_restore: is_restored.then(|| List { is_of_restore: true, ..list.clone() }),
             is_logged: (!is_restored).into(),
             has_peers_lists: false.into(),
             incarnation,
@@ -254,10 +251,6 @@ pub(crate) async fn keep_current(shared: Arc<Shared>) {
 async fn log_again(shared: &Shared, list: &List) -> anyhow::Result<()> {
     if !shared.barred.is_logged.load(SeqCst) {
         log(shared, list).await?;
-        // It must have seen what is public before anybody can unpublish it.
-        let mut current = shared.barred.current.lock().await;
-        let list = shared.replica.read(|ledger| current.list.updated_by(ledger)).await?;
-        *current = CurrentList { list, is_saved: false };
         shared.barred.is_logged.store(true, SeqCst);
     }
     try_to_save(shared).await?;

@@ -117,7 +117,7 @@ impl Restore {
         }
         folders.iter().try_for_each(|folder| folder.bar())?;
         if let Some(folder) = ledger.as_ref().filter(|_| self.whole_grid) {
-            assay_coordinator::keep_barred(folder.dir())?;
+            folder.keep_barred()?;
         }
         for folder in &folders {
             for kept in folder.replace().context("the restore is unfinished: run it again")? {

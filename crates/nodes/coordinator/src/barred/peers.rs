@@ -3,9 +3,9 @@
 
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use assay_https::{Client, Error, Postcard};
-use assay_ledger::Ledger;
+use assay_ledger::{Barrable, Ledger};
 use assay_raft::recovery::majority;
 use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
@@ -27,10 +27,38 @@ pub(crate) async fn log_peers_lists(shared: &Shared) -> anyhow::Result<()> {
         is_unconfirmed && barred.may_be_restored()
     };
     if replica.read(|ledger| is_due(ledger)).await? {
-        log(shared, &gather(shared).await?).await?;
+        let theirs = gather(shared).await?;
+        log(shared, &theirs).await?;
+        let all = theirs.union(own_list(shared).await);
+        if all.is_of_restore {
+            hide_unvouched(shared, &all).await?;
+        }
     }
     barred.has_peers_lists.store(true, SeqCst);
     Ok(())
+}
+
+async fn hide_unvouched(shared: &Shared, list: &List) -> anyhow::Result<()> {
+    // A ledger of an earlier format would take no recall.
+    let bars = |ledger: &Ledger| ledger.overdue_migration().is_none().then(|| list.unvouched_in(ledger));
+    let bars = shared.replica.read(|ledger| bars(ledger)).await?.context("the ledger is not migrated yet")?;
+    for (result, _) in &bars.standings {
+        if let Barrable::Result(job) = result {
+            tracing::warn!(%job, "it may have been unpublished since the backup, and is hidden until `assay job publish`");
+        }
+    }
+    log(shared, &bars).await?;
+    let own = &mut shared.barred.current.lock().await.list;
+    *own = std::mem::take(own).union(bars);
+    Ok(())
+}
+
+/// The list that a restore has left, until it is logged. After that only the standings, which vouch for what is public.
+async fn own_list(Shared { barred, .. }: &Shared) -> List {
+    match barred.before_restore.as_ref().filter(|_| !barred.is_logged.load(SeqCst)) {
+        Some(unlogged) => unlogged.clone(),
+        None => List { standings: barred.current.lock().await.list.standings.clone(), ..List::default() },
+    }
 }
 
 async fn gather(shared: &Shared) -> anyhow::Result<List> {
@@ -54,10 +82,7 @@ async fn gather(shared: &Shared) -> anyhow::Result<List> {
 /// The other side of [`log_peers_lists`]. It sends JSON, as the file has it, so that a list may gain fields.
 pub(crate) fn routes(shared: Arc<Shared>) -> Router {
     let unlogged = async move || {
-        let list = shared.barred.before_restore.as_ref().filter(|_| !shared.barred.is_logged.load(SeqCst));
-        Postcard(
-            serde_json::to_string(list.unwrap_or(&List::default())).expect("our own types always serialize"),
-        )
+        Postcard(serde_json::to_string(&own_list(&shared).await).expect("our own types always serialize"))
     };
     Router::new().route(PATH, post(unlogged))
 }

@@ -84,6 +84,17 @@ impl NodeFolder {
         Ok(Self { main: Place::new(dir)?, elsewhere, owner, _locks })
     }
 
+    /// For a coordinator's folder. It may get a new file, which its coordinator must be able to read.
+    pub fn keep_barred(&self) -> Result<()> {
+        assay_coordinator::keep_barred(self.dir())?;
+        for file in assay_coordinator::BARRED_FILES.map(|name| self.dir().join(name)) {
+            if is_there(&file)? {
+                give(&file, &self.owner)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn dir(&self) -> &Path {
         &self.main.dir
     }

@@ -92,25 +92,6 @@ fn a_suspension_and_a_pardon_outlast_a_return_to_format_5_and_the_next_restore()
 }
 
 #[test]
-fn a_list_hides_what_it_has_seen_withdrawn_in_format_5_and_nothing_else() {
-    let mut cluster = cluster_of_format_5();
-    let [before, after, kept] = [1, 2, 3].map(|seed| finished_job(&cluster, seed));
-    order(&cluster, &format!("job publish {before}; job publish {after}"));
-    back_up_on(&cluster, 1, "monday");
-    order(&cluster, &format!("job publish {kept}; job unpublish {kept}; job publish {kept}"));
-    back_up_on(&cluster, 1, "tuesday");
-    order(&cluster, &format!("job unpublish {before}"));
-
-    restore(&mut cluster, "monday-0.tar");
-    order(&cluster, &format!("job unpublish {after}"));
-    activate(&cluster);
-    restore(&mut cluster, "tuesday-0.tar");
-    activate(&cluster);
-    [before, after].into_iter().for_each(|job| await_page(&cluster, job, 404));
-    await_page(&cluster, kept, 200);
-}
-
-#[test]
 fn a_pardon_from_before_a_return_to_format_5_outranks_no_later_suspension() {
     let mut cluster = cluster_of_format_5();
     order(&cluster, "invitation create eve");

@@ -223,3 +223,21 @@ fn a_restore_keeps_a_result_private_and_an_old_list_undoes_no_publication_or_par
         ([404, 200], false)
     );
 }
+
+#[test]
+fn after_a_restore_that_no_list_survives_nothing_is_public_until_it_is_published_again() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let jobs @ [private, public] = [1, 2].map(|seed| finished_job(&cluster, seed));
+    jobs.iter().for_each(|job| _ = run(&cluster, &format!("job publish {job} --title Cited")).unwrap());
+    back_up(&cluster, 1);
+    run(&cluster, &format!("job unpublish {private}")).unwrap();
+    crate::backups::restore(&mut cluster, 1);
+    run(&cluster, "cluster confirm").unwrap();
+    let url = format!("{}/v1/public/results", cluster.manifest().api[0]);
+    let pages = || jobs.map(|job| block_on(reqwest::get(format!("{url}/{job}"))).unwrap().status().as_u16());
+    assert_eq!(pages(), [404, 404]);
+    run(&cluster, &format!("job publish {public}")).unwrap();
+    assert_eq!(pages(), [404, 200]);
+    let page = block_on(async { reqwest::get(format!("{url}/{public}")).await?.text().await });
+    assert!(page.unwrap().contains("Cited"));
+}
