@@ -33,3 +33,19 @@ Its owner kills it, and not the thread that reads it, since that thread may wait
 One piece of advice could not be carried over. For gzip that other bytes follow, `gzip -dc` exits with 2, so that message now advises unpacking to a file.
 
 ## Speed
+`assay reference --threads 3`, on two cores of a very busy machine, with the optimised development build. Each file had one byte added at its end, so that it was read and packed whole, and then refused before any counting.
+The forms took turns, five times. All were compressed at level 2. The table has the median wall time, its range, and the median CPU time, in seconds.
+
+| | 3,000 reads, 0.9 MB | 100 Mbases, 209 MB |
+|---|---|---|
+| `.fq.gz` | 0.039 (0.035 to 0.057), 0.020 | 0.65 (0.57 to 0.70), 1.10 |
+| `.tar.gz` | 0.030 (0.021 to 0.060), 0.030 | 0.68 (0.63 to 0.76), 1.16 |
+| `.zip` | 0.038 (0.033 to 0.059), 0.021 | 0.64 (0.53 to 0.74), 1.17 |
+| `.tar` of the `.fq.gz` | 0.036 (0.031 to 0.059), 0.021 | 0.65 (0.52 to 0.67), 1.14 |
+
+So an archive costs 4 to 6% more CPU, for its copies, and its wall time is within the noise.
+
+Each member costs about 0.18 ms, probably for its buffers and its thread. 10,000 members of ten reads took 1.95 s (1.63 to 2.64), and the same reads as one `.fq.gz` 0.15 s.
+Counted to the end, that archive took 1.8 to 2.4 s, and its 10,000 files 0.9 to 1.0 s. We left that alone: it shows only where members are under about 100 kB.
+
+The members of one archive are read one after another, so a tar of many `.gz` files does not use many cores, as those files would. That of a local zip could be changed, since its directory gives each member's range.

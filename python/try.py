@@ -95,7 +95,8 @@ with tempfile.TemporaryDirectory() as name:
     assert (marsh.query(kmers[:100]) == counts[:100, 1]).all()
     assert marsh.query(kmers[0]) == counts[0, 1]
     printing = f"cat '{folder}/marsh.fq'"
-    assert grid.submit(from_command=printing, min_count=1).wait().root == samples["marsh"].root
+    printed = grid.submit(from_command=printing, min_count=1).wait()
+    assert printed.root == samples["marsh"].root
     assert "command 2 (false)" in raises(assay.Error, lambda: grid.submit(from_command=[printing, "false"]))
     assert "submit_samples" in raises(assay.Error, lambda: grid.submit([], samples=folder / "sheet.csv"))
     assert "in one job" in raises(assay.Error, lambda: grid.submit_samples(folder / "sheet.csv", pipeline="p.toml"))
@@ -149,4 +150,4 @@ assert stuck.explain()["waiting_for"] and not stuck.profile()["has_ended"]
 assert {task["stage"] for task in job.profile(tasks=True)["tasks"]} >= {"count", "shuffle", "graph"}
 stuck.cancel()
 assert raises(assay.JobFailed, stuck.wait) == "cancelled"
-assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, kept.id, again.id, stuck.id]
+assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, printed.id, kept.id, again.id, stuck.id]

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
 pub use self::{
-    local::FileIdentity,
+    local::{FileIdentity, widened},
     name::{refused_name, shown_name, without_folders},
     saved_text::read_saved_text,
     seen::{SeenFiles, stem_and_ending},

@@ -25,6 +25,7 @@ pub use checksum::{PartialSha256, Sha256};
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
+pub use input::widened;
 pub use input::{
     CutError, FileIdentity, InputFile, InputSummary, ProgramFile, SeenFiles, read_saved_text, refused_name,
     shown_name, stem_and_ending, without_folders,

@@ -102,9 +102,15 @@ pub fn is_pipe(metadata: &Metadata) -> bool {
 
 /// Gives a pipe a larger buffer, if the system allows it. With the usual 64 KiB, its two ends spend most of their time
 /// waking each other.
-pub fn widened(pipe: File) -> File {
-    #[cfg(target_os = "linux")]
+#[cfg(target_os = "linux")]
+pub fn widened<P: std::os::fd::AsFd>(pipe: P) -> P {
     rustix::pipe::fcntl_setpipe_size(&pipe, 1 << 20).ok();
+    pipe
+}
+
+/// Only Linux lets a pipe's buffer grow.
+#[cfg(not(target_os = "linux"))]
+pub fn widened<P>(pipe: P) -> P {
     pipe
 }
 

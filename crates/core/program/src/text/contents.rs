@@ -11,7 +11,7 @@ use std::{
 
 use super::{
     archive::Archive,
-    decode::{Compression, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
+    decode::{Compression, Decoded, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
     decoded::{Damaged, Text},
     decoder_slots::{DecoderSlot, DecoderSlots},
     read_ahead::ReadAhead,
@@ -69,7 +69,7 @@ impl<'a> InputContents<'a> {
 
     fn whole(
         file: &'a InputFile,
-        decode: fn(CountingReader, &InputFile) -> io::Result<(Text, Option<Archive>)>,
+        decode: fn(CountingReader, &InputFile) -> io::Result<Decoded>,
         reads_ahead: bool,
         slots: Option<Arc<DecoderSlots>>,
     ) -> Result<Self, CutError> {
@@ -271,7 +271,7 @@ impl<'a> InputContents<'a> {
 }
 
 /// The contents of a file that must be no archive.
-fn decode_single(raw: CountingReader, file: &InputFile) -> io::Result<(Text, Option<Archive>)> {
+fn decode_single(raw: CountingReader, file: &InputFile) -> io::Result<Decoded> {
     let (text, archive) = decode_file(raw, file)?;
     archive.map_or(Ok((text, None)), |archive| Err(archive.refusal().into()))
 }

@@ -47,8 +47,11 @@ pub enum End {
     OfSlice,
 }
 
-/// The contents of a whole file, and the kind of archive that they are, if any. A BAM file is converted to FASTQ.
-pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Result<(Text, Option<Archive>)> {
+/// A file's contents, and the kind of archive that they are, if any.
+pub type Decoded = (Text, Option<Archive>);
+
+/// The contents of a whole file. A BAM file is converted to FASTQ.
+pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Result<Decoded> {
     let (mut text, mut head) = (decode(raw, End::OfFile)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
     if head == bam::MAGIC {

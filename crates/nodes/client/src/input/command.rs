@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use assay_program::{InputFile, shown_name};
+use assay_program::{InputFile, shown_name, widened};
 
 use super::{LocalFile, Origin};
 
@@ -74,7 +74,7 @@ impl InputCommand {
             .stdout(Stdio::piped())
             .spawn();
         let mut child = child.map_err(|cause| io::Error::other(format!("cannot run it: {cause}")))?;
-        let stdout = child.stdout.take().expect("it is piped");
+        let stdout = widened(child.stdout.take().expect("it is piped"));
         *running.0.lock().unwrap() = Some(child);
         Ok(Output { stdout, process, has_printed: false })
     }

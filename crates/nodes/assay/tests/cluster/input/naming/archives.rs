@@ -16,7 +16,8 @@ fn an_archive_gives_the_root_of_its_members_wherever_it_is_read_and_a_damaged_on
         assert_eq!(scene.reference(&format!("--min-count 1 {archive}")), root, "{archive}");
     }
     for archive in ["r.tgz", "s3://lab/r.tgz", "s3://lab/r.zip"] {
-        assert_eq!(scene.job(&format!("--min-count 1 {archive}")).root, root, "{archive}");
+        assert_eq!(scene.job(&format!("--min-count 1 {archive} 2> said")).root, root, "{archive}");
+        scene.run("grep 'left out, as no reads: run/MD5.txt' said");
     }
     let id = scene.run("assay job submit --min-count 1 --samples sheet.csv --json | grep -oE '[0-9a-f]{16}'");
     assert_eq!(scene.cluster.wait(id.parse().unwrap()).unwrap().root, root);
