@@ -145,7 +145,9 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
 | [four-hundred-homes](four-hundred-homes.md) | Why 400 homes did not finish, and the trials of starvation and of a worker's memory. |
 | [homes](homes.md) | A benchmark behind real NATs, on which version 0.2.0 does not finish, and where its bytes went. |
+| [yardsticks](yardsticks.md) | Reads of an ocean and a soil, and a benchmark whose upload crosses the operator's scarce link. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
+| [simulated-yardsticks](simulated-yardsticks.md) | The first user's job at 1 Gbit/s in the simulator, with the client's real window. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
 | [failover](failover.md) | Trying the next server: clients and notaries ask a second one as well, and workers ask it instead. |

@@ -4,7 +4,7 @@
 //! is not a faulty one. A reader never gives up on a holder for being slow. It asks, waits, and *hedges* by also asking
 //! another holder when that should be much quicker ([`FetchPlan`]). It reports what it still lacks ([`ReportTimer`]),
 //! and only the scheduler decides to redo work. A holder sends whole pieces one after another, to the oldest attempt
-//! first ([`FairQueue`]).
+//! first ([`FairQueue`]). A client has only so many parts on their way to the notaries ([`UploadWindow`]).
 //!
 //! The crate has no I/O, clock or ambient randomness, so the real runner and the simulator run the same code. A time is
 //! a [`Duration`](std::time::Duration) since any origin that the caller keeps fixed.
@@ -16,6 +16,7 @@ mod plan;
 mod queue;
 mod rank;
 mod report;
+mod upload_window;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -24,6 +25,7 @@ pub use self::{
     queue::{FairQueue, ReaderClass, SendHistory, ServingPriority},
     rank::{HolderKind, rank_input_holders, rank_output_holders},
     report::ReportTimer,
+    upload_window::{QUICK_SAVE, STEADY_SAVE, UploadWindow},
 };
 
 /// A pseudo-random number that depends only on the key.

@@ -10,8 +10,8 @@ use assay_lab::RunToEnd;
 use serde_json::Value;
 
 const ASSAY: &str = env!("CARGO_BIN_EXE_assay");
-/// `homes` needs root, and has a file of tests to itself.
-const TESTED_ELSEWHERE: &[&str] = &["homes"];
+/// These need root, and have a file of tests to themselves.
+const TESTED_ELSEWHERE: &[&str] = &["homes", "commons"];
 
 /// Runs a profile, and expects a right answer and a positive number at each of these JSON pointers.
 fn expect_figures(profile: &str, flags: &str, figures: &[&str]) {

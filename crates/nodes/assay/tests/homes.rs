@@ -1,4 +1,4 @@
-//! Small runs of `assay lab bench homes`: real jobs behind NATs, on lines with delay and loss.
+//! Small runs of `assay lab bench homes` and `commons`: real jobs behind NATs, on lines with delay and loss.
 #![cfg(feature = "lab")]
 
 #[path = "support/skip.rs"]
@@ -17,15 +17,19 @@ use serde_json::Value;
 const PROBE: &str =
     "ip tuntap add mode tun && tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k && nft add table t";
 
-/// The benchmark with these flags, if this machine can run it.
 fn homes(flags: &str) -> Option<Command> {
+    benchmark("homes", flags)
+}
+
+/// The benchmark with these flags, if this machine can run it.
+fn benchmark(profile: &str, flags: &str) -> Option<Command> {
     if Command::new("unshare").args(["--net", "sh", "-c", PROBE]).succeed().is_err() {
         skip::skip("root, network namespaces, TUN devices, iproute2 and nftables");
         return None;
     }
     let mut command = Command::new(env!("CARGO_BIN_EXE_assay"));
     // The floors here are about two seconds, so this only turns a hang into a failure.
-    command.args(["lab", "bench", "homes", "--json", "--stop-at", "300"]).args(flags.split(' '));
+    command.args(["lab", "bench", profile, "--json", "--stop-at", "300"]).args(flags.split(' '));
     command.env("https_proxy", "http://127.0.0.1:9");
     Some(command)
 }
@@ -104,4 +108,32 @@ fn a_benchmark_that_is_killed_leaves_no_process_or_file() {
     // The namespaces have no names, so they go with their last process.
     let is_clean = || processes() == 0 && fs::read_dir(temporary.path()).unwrap().next().is_none();
     until("all to be gone", Duration::from_secs(120), || Ok(is_clean().then_some(()))).unwrap();
+}
+
+#[test]
+fn a_sites_link_carries_the_upload_and_the_workers_bytes_but_not_the_copies() {
+    let flags = "--workers 6 --notaries 5 --site-link 20 --bases 20M --legs hostile --liars always=1";
+    let Some(mut commons) = benchmark("commons", flags) else { return };
+    let figures: Value = commons.json().unwrap();
+    let number = |pointer: &str| figures.pointer(pointer).and_then(Value::as_f64).unwrap();
+
+    assert_eq!(figures["correct"], true, "{figures:#}");
+    let copies = number("/legs/hostile/operator_bytes/copies") / number("/bases");
+    for way in ["in", "out"] {
+        // What the kernel counted beyond the notaries' own counts.
+        let rest = number(&format!("/bytes_per_base/{way}/headers_and_messages"));
+        assert!(0.0 < rest && rest < copies, "{figures:#}");
+    }
+    assert!(number("/bytes_per_base/in/witnesses") > 0.0, "{figures:#}");
+    assert!(number("/upload_share_of_link") < 1.0, "{figures:#}");
+}
+
+#[test]
+fn an_upload_can_be_timed_alone() {
+    let Some(mut commons) = benchmark("commons", "--upload-only --notaries 1 --bases 4M") else { return };
+    let figures: Value = commons.json().unwrap();
+
+    assert_eq!(figures["correct"], true, "{figures:#}");
+    let share = figures["upload_share_of_link"].as_f64().unwrap();
+    assert!(0.0 < share && share < 1.0, "{figures:#}");
 }

@@ -38,12 +38,6 @@ pub(crate) const PUBLIC_SILENCE_MAX: Duration = LEASE.saturating_mul(3);
 
 /// How often the coordinators are told of new parts. An upload that ends sooner would gain nothing.
 pub(crate) const PARTS_TOLD_EVERY: Duration = Duration::from_secs(1);
-/// A part that is saved within this time is quick. It is below the 5 s after which a notary spills a part to a
-/// scratch file.
-pub(crate) const QUICK_SAVE: Duration = Duration::from_secs(4);
-/// Small parts may be many for as long as they are saved within this time. With few, some notaries' links stand idle while parts
-/// queue at the others.
-pub(crate) const STEADY_SAVE: Duration = Duration::from_secs(30);
 
 // Commands.
 

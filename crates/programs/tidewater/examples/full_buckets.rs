@@ -1,9 +1,9 @@
 //! Runs a slice of a very large job on one thread, and prints what each stage and seal costs for each base.
 //!
-//!     cargo run --release --example full_buckets -- 9500000000000 64 [MEMORY_MIB [MAPPERS]]
+//!     cargo run --release --example full_buckets -- 9500000000000 64 [MEMORY_MIB [MAPPERS]] [SHAPE]
 //!
 //! The arguments are the bases of the whole job (these are 20 TB of FASTQ), how many of its 2,097,152 buckets to
-//! run, each task's memory, and the mappers, by default 2,000. The slice is one reducer with its graph tasks.
+//! run, each task's memory, the mappers (2,000), and the reads (`genome`). The slice is one reducer with its graph tasks.
 
 use std::{env, error::Error, thread, time::Instant};
 
@@ -17,9 +17,12 @@ const BUCKETS: u32 = 1 << 21;
 const KMERS_PER_BASE: f64 = 0.8;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let args = env::args().skip(1).map(|arg| arg.parse()).collect::<Result<Vec<u64>, _>>()?;
+    let mut args: Vec<_> = env::args().skip(1).collect();
+    let shape =
+        args.pop_if(|last| last.starts_with(char::is_alphabetic)).map(|name| name.parse()).transpose()?;
+    let args = args.iter().map(|arg| arg.parse()).collect::<Result<Vec<u64>, _>>()?;
     let [job_bases, buckets, ref optional @ ..] = args[..] else {
-        return Err("usage: full_buckets BASES BUCKETS [MEMORY_MIB [MAPPERS]]".into());
+        return Err("usage: full_buckets BASES BUCKETS [MEMORY_MIB [MAPPERS]] [SHAPE]".into());
     };
     let mappers = *optional.get(1).unwrap_or(&2000);
     let reducers = Some(BUCKETS / buckets as u32);
@@ -31,8 +34,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let memory_bytes = (*optional.first().unwrap_or(&512) as usize) << 20;
     let workspace = Workspace { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
 
-    let mut inputs =
-        lab::first_reducers_pieces(&pipeline, job_bases, thread::available_parallelism()?.get())?;
+    let mut inputs = lab::first_reducers_pieces(
+        &pipeline,
+        shape.unwrap_or_default(),
+        job_bases,
+        thread::available_parallelism()?.get(),
+    )?;
     let mut costs = vec![("count", 0.0, inputs.iter().map(|piece| piece.name().bytes).sum())];
     for (stage, name) in [(1, "shuffle"), (2, "graph")] {
         let task = TaskId::new(stage, 0);

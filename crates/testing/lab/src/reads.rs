@@ -24,7 +24,7 @@ pub struct Recipe {
     /// Decides the genomes and the reads
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// genome, metagenome, hot or natural
+    /// genome, metagenome, hot, natural, ocean or soil
     #[arg(long, default_value = "genome")]
     pub shape: Shape,
 }

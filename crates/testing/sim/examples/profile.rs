@@ -108,6 +108,7 @@ enum Name {
     Homes400,
     Pilot,
     Miniature,
+    Commons,
     Saturated,
     Second,
     TenMinutes,
@@ -120,6 +121,12 @@ enum Name {
     Tidewater,
     #[value(name = "tidewater-4x")]
     Tidewater4x,
+    #[value(name = "tidewater-1g")]
+    Tidewater1g,
+    #[value(name = "tidewater-1g-tenth")]
+    Tidewater1gTenth,
+    #[value(name = "tidewater-100-tenth")]
+    Tidewater100Tenth,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -153,6 +160,10 @@ impl Options {
             Name::Homes400 => Profile::homes_400(),
             Name::Pilot => Profile::pilot(),
             Name::Miniature => Profile::miniature(),
+            Name::Commons => Profile::commons(),
+            Name::Tidewater1g => Profile::tidewater_1g(Costs::OCEAN, 1000.0),
+            Name::Tidewater1gTenth => Profile::tidewater_1g(Costs::OCEAN, 1000.0).a_tenth(),
+            Name::Tidewater100Tenth => Profile::tidewater_100(Costs::OCEAN, 1000.0).a_tenth(),
             Name::Saturated => Profile::saturated(),
             Name::Second => Profile::second(),
             Name::TenMinutes => Profile::ten_minutes(),

@@ -12,7 +12,7 @@ use assay_protocol::{
 use rand::seq::index;
 
 use crate::{
-    Behaviour, NodeIndex, Sim,
+    Behaviour, JobModel, NodeIndex, Sim,
     behaviour::INFLATION,
     data::{self, is_harmful},
     event::SimEvent,
@@ -31,6 +31,14 @@ impl Sim {
             _ => 0.0,
         } / f64::from(stage.tasks)
             * self.jobs[&job].scale(task);
+        if kind.runs_kernel() {
+            let JobModel { input_bytes, stages, .. } = &self.jobs[&job].model;
+            let of_stage =
+                task.stage.checked_sub(1).map_or(*input_bytes, |at| stages[usize::from(at)].forward_bytes);
+            let bytes = of_stage as f64 / f64::from(stage.tasks) * self.jobs[&job].scale(task);
+            self.totals.run_input_bytes += bytes;
+            self.totals.notary_run_input_bytes += if node.is_notary { bytes } else { 0.0 };
+        }
         self.totals.cpu_s += seconds;
         self.totals.making_cpu_s +=
             if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };

@@ -112,6 +112,10 @@ pub struct Totals {
     pub cpu_s: f64,
     /// The part of it that went into producing and restoring outputs.
     pub making_cpu_s: f64,
+    /// The input bytes of all runs of a kernel.
+    pub run_input_bytes: f64,
+    /// Those of the runs on notaries.
+    pub notary_run_input_bytes: f64,
     /// Inventories and reports. Heartbeats are not modelled.
     pub messages_to_coordinators: u64,
     /// Messages from the scheduler, other than assignments.

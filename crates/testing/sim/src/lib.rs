@@ -35,6 +35,7 @@ mod reader;
 pub mod roofline;
 mod run;
 pub mod search;
+mod sender;
 mod session;
 mod sites;
 mod store;

@@ -1,5 +1,7 @@
 //! Benchmark scenarios: the k-mer job on a whole fleet, with and without checks, liars and churn.
 
+mod first_user;
+
 use std::time::Duration;
 
 use assay_dataflow::{Edge, Extra, ProofMethod};
@@ -10,7 +12,10 @@ use assay_tidewater::{
 };
 
 pub use crate::run::RunReport;
-use crate::{Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines, roofline};
+use crate::{
+    Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines, roofline,
+    sender::Sender,
+};
 
 /// A packed base takes two bits.
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
@@ -65,10 +70,26 @@ pub struct Profile {
     pub is_upload_capped: bool,
     /// The least time that the upload takes, as over a submitter's slow line.
     pub upload_seconds_min: f64,
+    /// How its parts follow each other.
+    pub pace: Pace,
+    /// The job, the fleet and the link stand for ones that are so many times as large. The client is that of the large job.
+    pub scaled_down: u32,
     /// When its mappers may begin.
     pub start: Start,
     /// A job of 1 MB is submitted this many seconds after the large one.
     pub small_job_at: Option<f64>,
+}
+
+/// How an upload's parts follow each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// Evenly, as fast as the link and the cores allow.
+    Even,
+    /// As the client's real window admits them.
+    Windowed {
+        /// How many notaries share the link at full size.
+        notaries: usize,
+    },
 }
 
 /// When a job's mappers may begin.
@@ -181,6 +202,8 @@ impl Profile {
             upload_cores: 4,
             is_upload_capped: false,
             upload_seconds_min: 0.0,
+            pace: Pace::Even,
+            scaled_down: 1,
             start: Start::AsForFiles,
             small_job_at: None,
         }
@@ -298,8 +321,8 @@ impl Profile {
     /// The same fleet with a job of this many bases, as wide as the real planner would make it.
     pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
         let draft = plan::draft(Params::default(), bases as u64, self.fleet(), overrides);
-        let parts = (bases * INPUT_BYTES_PER_BASE / draft.part_bytes as f64).ceil() as u32;
-        let part_bytes = (bases * INPUT_BYTES_PER_BASE) as u64 / u64::from(parts);
+        let parts = (bases * self.costs.input / draft.part_bytes as f64).ceil() as u32;
+        let part_bytes = (bases * self.costs.input) as u64 / u64::from(parts);
         let pipeline = plan::finish(&draft.pipeline, overrides, &vec![part_bytes; parts as usize]);
         let widths = [0, 1, 2].map(|stage| pipeline.stage(stage).tasks);
         Self { job: JobModel { parts, ..job_at(self.costs, bases, widths, SUMMARY_FAN_IN) }, ..self }
@@ -316,35 +339,36 @@ impl Profile {
 
     /// The sizes of a split and of the whole input that the client names, once it has saved so many parts in so many seconds.
     /// `None` if it does not have the mappers begin yet.
-    pub(crate) fn early_sizes(&self, seconds: f64, saved_parts: u32) -> Option<[u64; 2]> {
+    pub(crate) fn early_sizes(&self, seconds: f64, seconds_left: f64, saved_parts: u32) -> Option<[u64; 2]> {
         let (input_bytes, [mappers, reducers]) =
             (self.job.input_bytes, [0, 1].map(|at| self.job.stages[at].tasks));
         let saved_bytes = input_bytes / u64::from(self.job.parts) * u64::from(saved_parts);
         match self.start {
             Start::AfterUpload => None,
-            Start::AsForFiles => (self.upload_seconds() - seconds <= plan::TIME_LEFT_MAX.as_secs_f64())
+            Start::AsForFiles => (seconds_left <= plan::TIME_LEFT_MAX.as_secs_f64())
                 .then_some([input_bytes / u64::from(mappers), input_bytes]),
             Start::AsForPipes => {
                 let elapsed =
                     Some(Duration::from_secs_f64(seconds)).filter(|&it| it >= plan::PIPE_WATCHED_FOR)?;
-                let (params, widths) =
-                    (Params::default(), Overrides { reducers: Some(reducers), ..Overrides::default() });
-                let tallied = plan::draft_for_pipes(params, self.fleet(), widths);
-                let plan = plan::early(
-                    &tallied,
-                    params,
-                    self.fleet(),
-                    widths,
-                    InputSize::of_pipes(saved_bytes, elapsed),
-                )?;
-                Some([plan.split_bytes, plan.expected_bytes])
+                let (times, params, small) = (self.scaled_down, Params::default(), self.fleet());
+                let fleet = FleetSize {
+                    workers: small.workers * times,
+                    cores: small.cores * times,
+                    lines_per_link: small.lines_per_link * times,
+                    ..small
+                };
+                let widths = Overrides { reducers: Some(reducers * times), ..Overrides::default() };
+                let tallied = plan::draft_for_pipes(params, fleet, widths);
+                let size = InputSize::of_pipes(saved_bytes * u64::from(times), elapsed);
+                let plan = plan::early(&tallied, params, fleet, widths, size)?;
+                Some([plan.split_bytes, plan.expected_bytes / u64::from(times)])
             }
         }
     }
 
     /// The size of the job.
     pub fn bases(&self) -> f64 {
-        self.job.input_bytes as f64 / INPUT_BYTES_PER_BASE
+        self.job.input_bytes as f64 / self.costs.input
     }
 
     /// The machine of the worker with this number.
@@ -379,6 +403,35 @@ impl Profile {
         reading.max(self.upload_seconds_min).max(if self.is_upload_capped { sending } else { 0.0 })
     }
 
+    /// The seconds after which one part is saved, two are, and so on.
+    pub(crate) fn parts_saved_at(&self, seed: u64) -> Vec<f64> {
+        let (parts, least) = (self.job.parts, self.upload_seconds());
+        let even = (1..=parts).map(|saved| least * f64::from(saved) / f64::from(parts));
+        let Pace::Windowed { notaries } = self.pace else { return even.collect() };
+        let (times, part_bytes) = (self.scaled_down as usize, self.job.input_bytes / u64::from(parts));
+        let line = (self.notaries * times) as f64 * self.notary.down_bytes_per_s() / notaries as f64;
+        let on_the_wire = self.capped_upload_bytes() / f64::from(parts) * (1.0 + roofline::SERVER_OVERHEAD);
+        let cpu_seconds = self.bases() / f64::from(parts) * CLIENT_NS_PER_BASE * 1e-9;
+        let sender = Sender {
+            notaries,
+            parts: parts as usize * times,
+            part_bytes: part_bytes as usize,
+            cut_seconds: cpu_seconds / f64::from(self.upload_cores),
+            send_seconds: on_the_wire / line,
+        };
+        sender
+            .saved_at(seed)
+            .chunks(times)
+            .zip(even)
+            .map(|(saved, even)| saved[times - 1].max(even))
+            .collect()
+    }
+
+    /// What the upload brings in over the notaries' modelled links.
+    pub(crate) fn capped_upload_bytes(&self) -> f64 {
+        if self.is_upload_capped { self.job.input_bytes as f64 * self.times_taken_in() } else { 0.0 }
+    }
+
     pub(crate) fn times_taken_in(&self) -> f64 {
         roofline::times_taken_in(self.notaries, self.sites)
     }
@@ -411,6 +464,8 @@ impl Profile {
 /// What the k-mer job moves and computes for each base of its input.
 #[derive(Clone, Copy, Debug)]
 pub struct Costs {
+    /// Bytes of the packed reads.
+    pub input: f64,
     /// Bytes of the mappers' pieces.
     pub shuffle: f64,
     /// Bytes of the solid k-mers in the reducers' tables.
@@ -428,6 +483,7 @@ pub struct Costs {
 impl Costs {
     /// Round figures for the tests, which do not follow the kernels as those change.
     const ROUND: Self = Self {
+        input: INPUT_BYTES_PER_BASE,
         shuffle: 0.67,
         solid: 0.04,
         witness: 0.056,
@@ -439,6 +495,7 @@ impl Costs {
     const SMALL: Self = Self { shuffle: 0.48, solid: 0.032, witness: 0.04, shard: 0.033, ..Self::TERABYTE };
     /// Measured by tidewater's `full_buckets` example for 480 Gbases, on a server's cores.
     const TERABYTE: Self = Self {
+        input: INPUT_BYTES_PER_BASE,
         shuffle: 0.598,
         solid: 0.043,
         witness: 0.081,
@@ -447,7 +504,8 @@ impl Costs {
         seal_ns: [3.0, 0.9],
     };
     /// Measured likewise for 9.5 Tbases. A volunteer's core is taken to be half as fast as a notary's.
-    const FULL_SIZE: Self = Self {
+    pub const FULL_SIZE: Self = Self {
+        input: INPUT_BYTES_PER_BASE,
         shuffle: 0.585,
         solid: 0.045,
         witness: 0.090,
@@ -522,7 +580,7 @@ fn sealed_separately(
     let last = stage("summarize", 1, Edge::FanIn, ProofMethod::NotaryRun, 0.0, 0.0);
     stages.push(StageModel { extra: Some((Extra::Root, 32)), ..last });
     JobModel {
-        input_bytes: bytes(INPUT_BYTES_PER_BASE),
+        input_bytes: bytes(costs.input),
         parts: mappers,
         stages,
         audits: AuditPolicy::Weighted,

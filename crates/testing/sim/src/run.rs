@@ -80,6 +80,8 @@ pub struct RunReport {
     pub bytes_between_sites: u64,
     /// How many times over the notaries sent the job's input.
     pub input_sent_times: f64,
+    /// The notaries' share of all runs of kernels, by the tasks' input bytes.
+    pub notary_run_share: f64,
     /// How many times over the workers sent it to each other.
     pub input_shared_times: f64,
     /// Attempts that were given up because a disk was full.
@@ -124,6 +126,8 @@ struct Running<'a> {
     workers: Vec<NodeIndex>,
     hostile: Vec<NodeIndex>,
     replaced: u32,
+    /// How long the upload takes if nothing else is on the link.
+    upload_seconds: f64,
     /// What the links had carried, at regular times since the upload began.
     carried: Vec<(f64, Links)>,
     sample_every_s: f64,
@@ -239,6 +243,7 @@ impl Profile {
             bytes_between_sites: totals.bytes_between_sites,
             input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
             input_shared_times: totals.input_bytes_between_workers as f64 / self.job.input_bytes as f64,
+            notary_run_share: totals.notary_run_input_bytes / totals.run_input_bytes,
             full_disks: totals.full_disks,
             disk_bytes_max: totals.disk_bytes_max,
             cpu_seconds: totals.cpu_s,
@@ -263,6 +268,7 @@ impl<'a> Running<'a> {
             workers,
             hostile,
             replaced: 0,
+            upload_seconds: 0.0,
             carried: Vec::new(),
             sample_every_s: profile.floor_seconds(seed) / LINK_SAMPLES_PER_FLOOR,
             line_faults,
@@ -286,17 +292,19 @@ impl<'a> Running<'a> {
         run
     }
 
-    /// Uploads the job at an even pace, while workers come and go. Its client has the mappers begin as the real one does.
+    /// Uploads the job at the profile's pace, while workers come and go. Its client has the mappers begin as the real one does.
     fn upload(&mut self, show: &mut impl FnMut(TimelineRow)) -> JobId {
         let has_size = self.profile.start != Start::AsForPipes;
         let (job, began) =
             (self.grid.open_upload_as("", self.profile.job.clone(), has_size), self.grid.now());
-        let (parts, upload_s) = (self.profile.job.parts, self.profile.upload_seconds());
+        let (parts, saved_at) = (self.profile.job.parts, self.profile.parts_saved_at(self.seed));
+        let upload_s = saved_at[saved_at.len() - 1].max(self.profile.upload_seconds());
+        self.upload_seconds = upload_s;
         let (mut told, mut last_told) = (0, began);
         let (interval, mut sampled) =
             (self.profile.floor_seconds(self.seed) / SAMPLES_PER_FLOOR, (0.0, self.grid.totals().clone()));
         for saved in 0..parts {
-            let due = began + Duration::from_secs_f64(upload_s * f64::from(saved + 1) / f64::from(parts));
+            let due = began + Duration::from_secs_f64(saved_at[saved as usize]);
             while self.grid.now() + self.profile.timing.tick <= due + self.delay_by_timings() {
                 self.grid.step();
                 let (now, seconds) = (self.grid.now(), (self.grid.now() - began).as_secs_f64());
@@ -304,7 +312,7 @@ impl<'a> Running<'a> {
                 self.sample_links(f64::from(saved) / f64::from(parts));
                 if now >= last_told + TOLD_EVERY
                     && saved > told
-                    && let Some(sizes) = self.profile.early_sizes(seconds, saved)
+                    && let Some(sizes) = self.profile.early_sizes(seconds, upload_s - seconds, saved)
                 {
                     self.grid.extend(job, told..saved, sizes);
                     (told, last_told) = (saved, now);
@@ -339,15 +347,14 @@ impl<'a> Running<'a> {
         let from_workers =
             (totals.bytes_to_notaries + totals.timing_bytes + totals.result_bytes_between_sites) as f64
                 * self.grid.wire_factor();
-        let from_client = uploaded * self.capped_upload_bytes() * (1.0 + SERVER_OVERHEAD);
-        Links { uplinks: totals.wire_bytes_from_workers, notaries: from_client + from_workers }
-    }
-
-    fn capped_upload_bytes(&self) -> f64 {
-        if self.profile.is_upload_capped {
-            self.profile.job.input_bytes as f64 * self.profile.times_taken_in()
+        let input = if self.profile.is_upload_capped {
+            uploaded * self.profile.capped_upload_bytes()
         } else {
-            0.0
+            totals.input_bytes_from_notaries.min(self.profile.job.input_bytes) as f64
+        };
+        Links {
+            uplinks: totals.wire_bytes_from_workers,
+            notaries: input * (1.0 + SERVER_OVERHEAD) + from_workers,
         }
     }
 
@@ -357,8 +364,10 @@ impl<'a> Running<'a> {
         let extras = job.stages.iter().flat_map(|stage| stage.extras());
         let solid = if job.pipeline().has_joint_seals(1) { 0 } else { job.stages[1].forward_bytes };
         let result = job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
+        // An input from within the site must still leave over the link before any table can come in.
+        let input = self.profile.capped_upload_bytes().max(job.input_bytes as f64);
         let demand = Demand {
-            upload: self.capped_upload_bytes() + result as f64 * (self.profile.times_taken_in() - 1.0),
+            upload: input + result as f64 * (self.profile.times_taken_in() - 1.0),
             shuffle: job.stages[0].forward_bytes as f64,
             sealed: (extras.map(|(_, bytes)| bytes).sum::<u64>() + solid) as f64,
             workers: (*workers).min(job.stages[0].tasks as usize),
@@ -409,7 +418,7 @@ impl<'a> Running<'a> {
     /// Injects every fault and attack that is due, this long after the job was submitted.
     fn inject_faults(&mut self, job: JobId, seconds: f64) {
         let timing = self.profile.timing;
-        self.replace_workers(self.profile.upload_seconds() + seconds);
+        self.replace_workers(self.upload_seconds + seconds);
         while let Some((_, who, fault)) = self.line_faults.pop_if(|(due, ..)| *due <= seconds) {
             match fault {
                 LineFault::RateHalves => {

@@ -8,38 +8,61 @@ use assay_commitment::Piece;
 use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, PartWriter, Sink, collect_parts, in_parallel};
 
-use super::reads::Random;
+use super::{
+    diverse::{Abundance, draw_strain, variant},
+    natural,
+    reads::{self, Random, Shape},
+};
 use crate::{
     format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_workspace, stage::count,
 };
 
 const READ_BASES: u64 = 150;
 const BASES_PER_ERROR: u64 = 200;
-const COVERAGE: u64 = 30;
 /// A minimizer that wins no junction at this many loci is left out.
 const TRIAL_LOCI: u64 = 300;
 
-/// Each mapper's piece for the first reducer, in a job of `bases` bases of reads like those of
-/// [`Shape::Genome`](super::Shape). The time that it takes grows with that reducer's share alone.
-pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) -> Result<Vec<Piece>, Fault> {
+/// The places in the genomes where one minimizer occurs.
+struct Loci {
+    abundance: Abundance,
+    has_strains: bool,
+}
+
+/// Each mapper's piece for the first reducer, in a job of `bases` bases of reads with the coverage, strains and rate of errors of
+/// `shape`. They have no repeats, tails or bias. The time that it takes grows with that reducer's share alone.
+pub fn first_reducers_pieces(
+    pipeline: &Pipeline,
+    shape: Shape,
+    bases: u64,
+    threads: usize,
+) -> Result<Vec<Piece>, Fault> {
     let job = &KmerJob::new(pipeline)?;
-    let loci = (2 * bases / COVERAGE) >> (2 * job.geometry.m);
+    let at_coverage = |coverage: u64| (2 * bases / coverage) >> (2 * job.geometry.m);
+    let abundance = match shape {
+        Shape::Genome | Shape::Hot => Abundance::harmonic(1, at_coverage(reads::COVERAGE)),
+        Shape::Metagenome => Abundance::harmonic(reads::SPECIES, at_coverage(reads::COVERAGE)),
+        Shape::Natural => Abundance::harmonic(natural::SPECIES_MAX, at_coverage(natural::MEAN_COVERAGE)),
+        Shape::Ocean => Abundance::log_normal(reads::OCEAN.sigma, at_coverage(reads::OCEAN.mean)),
+        Shape::Soil => Abundance::log_normal(reads::SOIL.sigma, at_coverage(reads::SOIL.mean)),
+    };
+    let loci = &Loci { abundance, has_strains: matches!(shape, Shape::Ocean | Shape::Soil) };
+    let trial = &Loci { abundance: Abundance::harmonic(1, TRIAL_LOCI), has_strains: false };
     let mut buckets = Vec::new();
     for bucket in job.reducer_buckets(0) {
-        if !map(job, &[bucket], TRIAL_LOCI, TRIAL_LOCI, 0)?.is_empty() {
+        if !map(job, &[bucket], trial, TRIAL_LOCI, 0)?.is_empty() {
             buckets.push(bucket);
         }
     }
     let starts = READ_BASES + u64::from(job.geometry.flank) + 1 - u64::from(job.geometry.k);
     let mappers = pipeline.stage(COUNT).tasks;
-    let reads = loci * starts * COVERAGE / READ_BASES / u64::from(mappers);
+    let reads = at_coverage(1) * starts / READ_BASES / u64::from(mappers);
     in_parallel(mappers, threads, |mapper| {
         map(job, &buckets, loci, reads, mapper.into()).map(Piece::from_bytes)
     })
 }
 
 /// Runs a mapper on so many reads for each bucket, drawn from its loci.
-fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
+fn map(job: &KmerJob, buckets: &[u32], loci: &Loci, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
     let pack = |parts: &mut PartWriter| {
         let (mut packer, random) =
             (Packer::new(job.params.k, job.packing, usize::MAX, parts), &mut Random(seed));
@@ -59,14 +82,21 @@ fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Resu
 }
 
 /// The letters of one read that lie within a flank of the minimizer.
-fn read(job: &KmerJob, bucket: u32, loci: u64, random: &mut Random) -> Vec<u8> {
+fn read(job: &KmerJob, bucket: u32, loci: &Loci, random: &mut Random) -> Vec<u8> {
     let [k, m, flank] = [job.geometry.k, job.geometry.m, job.geometry.flank].map(u64::from);
     // Errors spoil as many minimizers as they make. One that they make has flanks that no other read shares.
     let is_made_by_error = random.below(BASES_PER_ERROR) < m;
-    let locus =
-        if is_made_by_error { random.below(u64::MAX) } else { u64::from(bucket) << 32 | random.below(loci) };
+    let locus = if is_made_by_error {
+        random.below(u64::MAX)
+    } else {
+        u64::from(bucket) << 32 | loci.abundance.draw(random)
+    };
     let mut genome = Random(Random(locus).below(u64::MAX));
-    let [left, right] = [(); 2].map(|()| u128::from(genome.below(1 << (2 * flank))));
+    let strain = loci.has_strains.then(|| draw_strain(random));
+    let [left, right] = [0, 1].map(|side| {
+        let change = strain.map_or(0, |strain| variant(Random::at(locus, side), 0, strain));
+        u128::from(genome.below(1 << (2 * flank)) ^ (change % (1 << (2 * flank))))
+    });
     let mut bases =
         left | u128::from(job.geometry.minimizer_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
     if random.below(BASES_PER_ERROR + flank) < 2 * flank {

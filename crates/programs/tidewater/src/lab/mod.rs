@@ -1,5 +1,6 @@
 //! For tests and benchmarks only: synthetic reads, and lies.
 
+mod diverse;
 pub(crate) mod forge;
 mod loci;
 mod natural;

@@ -14,10 +14,10 @@ use std::hint::{black_box, select_unpredictable as select};
 use super::reads::{READ_BASES, Random, SyntheticRead};
 use crate::{cpu, kmer::dna::reverse_complement};
 
-const MEAN_COVERAGE: u64 = 50;
-const SPECIES_MAX: u64 = 256;
+pub(super) const MEAN_COVERAGE: u64 = 50;
+pub(super) const SPECIES_MAX: u64 = 256;
 const SPECIES_BASES_MIN: u64 = 2_000;
-const WORD_BASES: usize = 32;
+pub(super) const WORD_BASES: usize = 32;
 /// The most words that a read touches.
 const WORDS: usize = READ_BASES.div_ceil(WORD_BASES) + 1;
 /// A region is 512 bases of one kind: unique, a member of a repeat family, or a tandem repeat.
@@ -34,13 +34,18 @@ const POOR_QUALITY: u8 = b',';
 
 /// The genomes of one sample.
 pub(super) struct Community {
-    genome_seed: u64,
-    region_seed: u64,
-    family_seed: u64,
+    genome: Genome,
     read_seed: u64,
     species_bases: u64,
     /// The running total of the species' abundances. The `n`th has `1/n` of the first's.
     abundance: Vec<u64>,
+}
+
+/// All species' genomes, end to end.
+pub(super) struct Genome {
+    genome_seed: u64,
+    region_seed: u64,
+    family_seed: u64,
     /// There are `2^family_bits` repeat families, shared by all species.
     family_bits: u32,
 }
@@ -49,16 +54,12 @@ impl Community {
     pub fn new(bases: u64, seed: u64) -> Self {
         let genome_bases = (bases / MEAN_COVERAGE).max(SPECIES_BASES_MIN);
         let species = (genome_bases / SPECIES_BASES_MIN).min(SPECIES_MAX);
-        let regions = genome_bases / (REGION_WORDS * WORD_BASES as u64);
         let mut random = Random(seed);
         Self {
-            genome_seed: random.next(),
-            region_seed: random.next(),
-            family_seed: random.next(),
+            genome: Genome::new(genome_bases, &mut random),
             read_seed: random.next(),
             species_bases: genome_bases / species,
             abundance: super::reads::harmonic_totals(species),
-            family_bits: (regions / REGIONS_PER_FAMILY).max(2).ilog2(),
         }
     }
 
@@ -74,45 +75,66 @@ impl Community {
         let mut random = Random(Random::at(self.read_seed, index));
         let species = random.weighted(&self.abundance);
         let start = species * self.species_bases + random.below(self.species_bases - READ_BASES as u64 + 1);
-        let mut read =
-            SyntheticRead { bases: self.stretch(start, random.below(2) == 1), quality: [GOOD_QUALITY; _] };
-
-        let draw = random.below(1_024);
-        for _ in 0..READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= draw).count() {
-            let at = random.below(READ_BASES as u64).max(random.below(READ_BASES as u64)) as usize;
-            let others = [b"CGT", b"AGT", b"ACG", b"ACT"][usize::from(read.bases[at] >> 1 & 3)];
-            (read.bases[at], read.quality[at]) = (others[random.below(3) as usize], POOR_QUALITY);
-        }
-        if random.below(READS_PER_POLY_G_TAIL) == 0 {
-            read.bases[40 + random.below(100) as usize..].fill(b'G');
-        }
-        if random.below(READS_PER_N) == 0 {
-            let at = random.below(READ_BASES as u64) as usize;
-            (read.bases[at], read.quality[at]) = (b'N', b'#');
-        }
-        read
+        add_faults(self.stretch(start, random.below(2) == 1), &mut random)
     }
 
     /// A read's worth of the genome from `start` on, or its reverse complement.
     #[inline(always)]
     fn stretch(&self, start: u64, is_reversed: bool) -> [u8; READ_BASES] {
-        let (first, offset) = (start / WORD_BASES as u64, start as usize % WORD_BASES);
-        let (forward, mut packed) = (self.words(first), [[0; 8]; WORDS]);
-        for (at, bytes) in packed.iter_mut().enumerate() {
-            *bytes = select(is_reversed, reverse_complement(forward[WORDS - 1 - at], 32), forward[at])
-                .to_le_bytes();
+        letters(self.genome.words(start / WORD_BASES as u64), start, is_reversed)
+    }
+}
+
+/// What a sequencer makes of these bases: with errors, and perhaps a tail or an `N`.
+#[inline(always)]
+pub(super) fn add_faults(bases: [u8; READ_BASES], random: &mut Random) -> SyntheticRead {
+    let mut read = SyntheticRead { bases, quality: [GOOD_QUALITY; _], length: READ_BASES };
+    let draw = random.below(1_024);
+    for _ in 0..READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= draw).count() {
+        let at = random.below(READ_BASES as u64).max(random.below(READ_BASES as u64)) as usize;
+        let others = [b"CGT", b"AGT", b"ACG", b"ACT"][usize::from(read.bases[at] >> 1 & 3)];
+        (read.bases[at], read.quality[at]) = (others[random.below(3) as usize], POOR_QUALITY);
+    }
+    if random.below(READS_PER_POLY_G_TAIL) == 0 {
+        read.bases[40 + random.below(100) as usize..].fill(b'G');
+    }
+    if random.below(READS_PER_N) == 0 {
+        let at = random.below(READ_BASES as u64) as usize;
+        (read.bases[at], read.quality[at]) = (b'N', b'#');
+    }
+    read
+}
+
+/// The read that begins at `start`, which lies in the first of these words, or its reverse complement.
+#[inline(always)]
+pub(super) fn letters(forward: [u64; 8], start: u64, is_reversed: bool) -> [u8; READ_BASES] {
+    let (offset, mut packed) = (start as usize % WORD_BASES, [[0; 8]; WORDS]);
+    for (at, bytes) in packed.iter_mut().enumerate() {
+        *bytes =
+            select(is_reversed, reverse_complement(forward[WORDS - 1 - at], 32), forward[at]).to_le_bytes();
+    }
+    let mut letters = [[0; 8]; WORDS * WORD_BASES / 8];
+    for (letters, &bases) in letters.iter_mut().zip(black_box(&packed).as_flattened().as_chunks().0) {
+        *letters = letters_of(u16::from_le_bytes(bases));
+    }
+    let skipped = select(is_reversed, WORDS * WORD_BASES - READ_BASES - offset, offset);
+    *letters.as_flattened()[skipped..].first_chunk().expect("there is one word to spare")
+}
+
+impl Genome {
+    pub fn new(bases: u64, random: &mut Random) -> Self {
+        let regions = bases / (REGION_WORDS * WORD_BASES as u64);
+        Self {
+            genome_seed: random.next(),
+            region_seed: random.next(),
+            family_seed: random.next(),
+            family_bits: (regions / REGIONS_PER_FAMILY).max(2).ilog2(),
         }
-        let mut letters = [[0; 8]; WORDS * WORD_BASES / 8];
-        for (letters, &bases) in letters.iter_mut().zip(black_box(&packed).as_flattened().as_chunks().0) {
-            *letters = letters_of(u16::from_le_bytes(bases));
-        }
-        let skipped = select(is_reversed, WORDS * WORD_BASES - READ_BASES - offset, offset);
-        *letters.as_flattened()[skipped..].first_chunk().expect("there is one word to spare")
     }
 
     /// Eight words, of which a read needs six. Most lie in unique regions, and are made by vector code.
     #[inline(always)]
-    fn words(&self, first: u64) -> [u64; 8] {
+    pub fn words(&self, first: u64) -> [u64; 8] {
         let mut words = [0; 8];
         for (at, word) in words.iter_mut().enumerate() {
             *word = at_rich(self.genome_seed, first + at as u64);

@@ -1,17 +1,24 @@
-//! Synthetic reads: 150 bases from either strand, with 0.5% substitutions.
+//! Synthetic reads: up to 150 bases from either strand, with 0.5% substitutions.
 //!
 //! The bytes depend on the shape, the size and the seed alone. Genomes are functions of position and are never
 //! held in memory, so any size can be made.
 
-use std::{ops::Range, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr};
 
-use super::natural::Community;
+use super::{
+    diverse::{Coverage, DiverseCommunity, MEAN_READ_BASES},
+    natural::Community,
+};
 
 pub(super) const READ_BASES: usize = 150;
 const BASES_PER_ERROR: u64 = 200;
-/// The mean depth, in every shape but the natural one.
-const COVERAGE: u64 = 30;
-const SPECIES: u64 = 100;
+/// The mean depth, in the shapes with uniform genomes.
+pub(super) const COVERAGE: u64 = 30;
+pub(super) const SPECIES: u64 = 100;
+pub(super) const OCEAN: Coverage = Coverage { mean: 3, sigma: 2.0 };
+pub(super) const SOIL: Coverage = Coverage { mean: 1, sigma: 1.5 };
+const SHAPES: [Shape; 6] =
+    [Shape::Genome, Shape::Metagenome, Shape::Hot, Shape::Natural, Shape::Ocean, Shape::Soil];
 
 /// What kind of sample the reads come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,19 +32,26 @@ pub enum Shape {
     Hot,
     /// A metagenome with the unevenness of a real one: AT-rich, with repeats, poly-G tails, and 8x to 2,000x.
     Natural,
+    /// A diverse community with strains, in reads of uneven length. Its coverage is log-normal, with mean 3 and sigma 2.
+    Ocean,
+    /// The same with mean 1 and sigma 1.5, so that most k-mers are seen once.
+    Soil,
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
 }
 
 impl FromStr for Shape {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        match name {
-            "genome" => Ok(Self::Genome),
-            "metagenome" => Ok(Self::Metagenome),
-            "hot" => Ok(Self::Hot),
-            "natural" => Ok(Self::Natural),
-            _ => Err(format!("\"{name}\" is not a shape; try genome, metagenome, hot or natural")),
-        }
+        let shape = SHAPES.into_iter().find(|shape| shape.to_string() == name);
+        shape.ok_or_else(|| {
+            format!("\"{name}\" is not a shape; try genome, metagenome, hot, natural, ocean or soil")
+        })
     }
 }
 
@@ -50,26 +64,43 @@ pub struct SyntheticReads {
 enum Genomes {
     Uniform(UniformGenomes),
     Natural(Community),
+    Diverse(DiverseCommunity),
 }
 
 /// One read, in the letters of FASTQ.
 pub struct SyntheticRead {
+    pub(super) bases: [u8; READ_BASES],
+    pub(super) quality: [u8; READ_BASES],
+    /// How many of those are left after trimming.
+    pub(super) length: usize,
+}
+
+impl SyntheticRead {
     /// Its letters.
-    pub bases: [u8; READ_BASES],
+    pub fn bases(&self) -> &[u8] {
+        &self.bases[..self.length]
+    }
+
     /// A Phred score for each letter, plus 33.
-    pub quality: [u8; READ_BASES],
+    pub fn quality(&self) -> &[u8] {
+        &self.quality[..self.length]
+    }
 }
 
 impl SyntheticReads {
-    /// `bases` bases, rounded up to whole reads.
+    /// `bases` bases, rounded up to whole reads. Reads of uneven length come to that on average.
     pub fn new(shape: Shape, bases: u64, seed: u64) -> Self {
         let source = match shape {
             Shape::Genome => Genomes::Uniform(UniformGenomes::new(shape, 1, bases, seed)),
             Shape::Metagenome => Genomes::Uniform(UniformGenomes::new(shape, SPECIES, bases, seed)),
             Shape::Hot => Genomes::Uniform(UniformGenomes::new(shape, 1, bases / 3 * 2, seed)),
             Shape::Natural => Genomes::Natural(Community::new(bases, seed)),
+            Shape::Ocean => Genomes::Diverse(DiverseCommunity::new(OCEAN, bases, seed)),
+            Shape::Soil => Genomes::Diverse(DiverseCommunity::new(SOIL, bases, seed)),
         };
-        Self { count: bases.div_ceil(READ_BASES as u64), source }
+        let read_bases =
+            if matches!(source, Genomes::Diverse(_)) { MEAN_READ_BASES } else { READ_BASES as u64 };
+        Self { count: bases.div_ceil(read_bases), source }
     }
 
     /// The numbers of the reads in the `index`th of `shares` even shares, counting from 0.
@@ -82,9 +113,11 @@ impl SyntheticReads {
     pub fn get(&self, index: u64) -> SyntheticRead {
         match &self.source {
             Genomes::Natural(community) => community.read(index),
+            Genomes::Diverse(community) => community.read(index),
             Genomes::Uniform(sample) => SyntheticRead {
                 bases: sample.read(index).map(|base| b"ACGT"[usize::from(base)]),
                 quality: [b'I'; _],
+                length: READ_BASES,
             },
         }
     }

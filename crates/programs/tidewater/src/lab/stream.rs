@@ -85,10 +85,10 @@ impl SyntheticReads {
             text.extend_from_slice(&number);
             text.push(b'\n');
             count_on(&mut number);
-            text.extend_from_slice(&read.bases);
+            text.extend_from_slice(read.bases());
             if !encoding.fasta {
                 text.extend_from_slice(b"\n+\n");
-                text.extend_from_slice(&read.quality);
+                text.extend_from_slice(read.quality());
             }
             text.push(b'\n');
         }

@@ -1,4 +1,4 @@
-//! `natural` reads for the long benchmarks, which can be kept from one run to the next along with their root.
+//! Reads for the long benchmarks, which can be kept from one run to the next along with their root.
 
 use std::{
     fs::{self, File},
@@ -32,11 +32,16 @@ pub struct Dataset {
 }
 
 impl Dataset {
-    /// Makes the reads and their root, unless `cache` has them. Runs that share a cache may start at once.
+    /// Makes `natural` reads and their root, unless `cache` has them. Runs that share a cache may start at once.
     pub fn get(assay: &Assay, bases: BaseCount, seed: u64, cache: Option<&Path>) -> Result<Self> {
-        let recipe = Recipe { bases, seed, shape: Shape::Natural };
+        Self::of(assay, Recipe { bases, seed, shape: Shape::Natural }, cache)
+    }
+
+    /// The same for any shape.
+    pub fn of(assay: &Assay, recipe: Recipe, cache: Option<&Path>) -> Result<Self> {
+        let Recipe { bases, seed, shape } = recipe;
         let (dir, scratch) = match cache {
-            Some(cache) => (cache.join(format!("natural-{bases}-{seed}-{}", fingerprint(recipe)?)), None),
+            Some(cache) => (cache.join(format!("{shape}-{bases}-{seed}-{}", fingerprint(recipe)?)), None),
             None => ScratchDir::new(assay).map(|scratch| (scratch.path().to_owned(), Some(scratch)))?,
         };
         fs::create_dir_all(&dir)?;
@@ -45,7 +50,7 @@ impl Dataset {
         let _lock = dataset.lock()?;
         // A root is written last, so it also says that the files are whole.
         if dataset.known_roots().is_empty() {
-            eprintln!("making {bases} bases of natural reads, and their root");
+            eprintln!("making {bases} bases of {shape} reads, and their root");
             recipe.write(WorkShare::WHOLE, &dataset.files, false)?;
             dataset.reference_cpu = Some(dataset.run_reference()?.1);
         }

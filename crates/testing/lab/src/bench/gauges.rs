@@ -171,9 +171,14 @@ impl Gauges {
 
 /// Every counter `assay_notary_NAME_bytes_total` by its name, summed over the notaries that answer.
 pub fn operator_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
-    let mut sums = BTreeMap::new();
     let scrape = |url| Metrics::scrape_trusting(url, &[], &cluster.manifest().token);
-    for metrics in cluster.roster().notaries.iter().flat_map(|notary| scrape(&notary.url)) {
+    sum_byte_counters(cluster.roster().notaries.iter().flat_map(|notary| scrape(&notary.url)))
+}
+
+/// The same, from each notary's metrics.
+pub fn sum_byte_counters(notaries: impl IntoIterator<Item = Metrics>) -> BTreeMap<String, f64> {
+    let mut sums = BTreeMap::new();
+    for metrics in notaries {
         for (name, bytes) in metrics.between("assay_notary_", "_bytes_total") {
             *sums.entry(name.to_owned()).or_default() += bytes;
         }

@@ -77,9 +77,17 @@ pub struct GivenUp {
 }
 
 impl Payload {
-    /// What `natural` reads come to, as measured at 6 Gbases. Runs are planned by this, and never judged by it.
+    /// What each base of `natural` reads comes to, as measured at 6 Gbases. Runs are planned by this, and never judged by it.
+    pub const NATURAL: Self = Self { input: 0.25, shuffle: 0.5, tables: 0.072, result: 0.033 };
+
+    /// For so many bases of `natural` reads.
     pub fn estimate(bases: u64) -> Self {
-        let [input, shuffle, tables, result] = [0.25, 0.5, 0.072, 0.033].map(|each| each * bases as f64);
+        Self::NATURAL.times(bases)
+    }
+
+    pub fn times(self, bases: u64) -> Self {
+        let each = [self.input, self.shuffle, self.tables, self.result];
+        let [input, shuffle, tables, result] = each.map(|each| each * bases as f64);
         Self { input, shuffle, tables, result }
     }
 

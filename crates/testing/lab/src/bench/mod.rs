@@ -44,7 +44,7 @@ pub struct Args {
     /// Print the figures on one line
     #[arg(long, global = true)]
     json: bool,
-    /// Measure another build: its nodes, client and reference. Except in `homes`, it must read this build's configuration files
+    /// Measure another build: its nodes, client and reference. Except in `homes` and `commons`, it must read this build's configuration files
     #[arg(long, global = true, value_name = "FILE")]
     binary: Option<PathBuf>,
 }
@@ -55,6 +55,8 @@ enum BenchProfile {
     Local(local::Options),
     /// Where volunteers live: 5 Gbases on 150 PCs behind NATs, on lines that the kernel shapes. It needs root
     Homes(homes::Options),
+    /// A citizen group's job: 4 Gbases of an ocean on 125 PCs, with eight notaries behind 50 Mbit/s. It needs root
+    Commons(homes::commons::Options),
     /// A young grid, short of uplink: 6 Gbases on 60 uneven lines, unchecked, calm, and with liars and churn
     Pilot(volume::Options),
     /// The full-size job's proportions, short of the notaries' link: 4 Gbases on 125 uneven lines, in the same legs
@@ -76,6 +78,12 @@ enum BenchProfile {
     /// Simulated: four times that
     #[command(name = "tidewater-4x")]
     Tidewater4x(simulated::Options),
+    /// Simulated: 20 TB of an ocean's reads on 25,000 home PCs, behind an operator's link of 1 Gbit/s
+    #[command(name = "tidewater-1g")]
+    Tidewater1g(simulated::FirstUserOptions),
+    /// Simulated: 100 TB of no declared size on 100,000 home PCs, behind that link
+    #[command(name = "tidewater-100")]
+    Tidewater100(simulated::FirstUserOptions),
 }
 
 pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<()> {
@@ -84,6 +92,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     let mut figures = match profile {
         BenchProfile::Local(options) => local::run(assay, seed, &options),
         BenchProfile::Homes(options) => homes::run(assay, seed, &options),
+        BenchProfile::Commons(options) => homes::commons::run(assay, seed, &options),
         BenchProfile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         BenchProfile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
         BenchProfile::Attacks(options) => attacks::run(assay, seed, &options),
@@ -94,6 +103,12 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         BenchProfile::Surge(options) => surge::run(assay, seed, &options),
         BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
+        BenchProfile::Tidewater1g(options) => {
+            Ok(options.run("tidewater-1g", assay_sim::profile::Profile::tidewater_1g, seed))
+        }
+        BenchProfile::Tidewater100(options) => {
+            Ok(options.run("tidewater-100", assay_sim::profile::Profile::tidewater_100, seed))
+        }
     }?;
     figures["seed"] = seed.into();
     round(&mut figures);

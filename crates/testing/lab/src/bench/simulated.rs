@@ -2,7 +2,7 @@
 
 use std::{thread, time::Instant};
 
-use assay_sim::profile::{Liars, Profile};
+use assay_sim::profile::{Costs, Liars, Profile};
 use serde_json::{Value, json};
 
 #[derive(clap::Args)]
@@ -21,6 +21,44 @@ pub struct Options {
     tenth: bool,
 }
 
+#[derive(clap::Args)]
+pub struct FirstUserOptions {
+    /// Whose bytes a base the job has
+    #[arg(long, default_value = "ocean")]
+    reads: Reads,
+    /// The operator's link at full size, each way
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit: u32,
+    /// A tenth of the job, the fleet and the link, with tasks of full size
+    #[arg(long)]
+    tenth: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Reads {
+    /// Even, high coverage, as in `tidewater`
+    Natural,
+    Ocean,
+    Soil,
+}
+
+impl FirstUserOptions {
+    pub fn run(&self, name: &str, profile: fn(Costs, f64) -> Profile, seed: u64) -> Value {
+        let costs = match self.reads {
+            Reads::Natural => Costs::FULL_SIZE,
+            Reads::Ocean => Costs::OCEAN,
+            Reads::Soil => Costs::SOIL,
+        };
+        let profile = profile(costs, self.link_mbit.into());
+        let mut figures = measure(name, &if self.tenth { profile.a_tenth() } else { profile }, seed);
+        figures["size"] =
+            if self.tenth { "a tenth of the job, the fleet and the link" } else { "full" }.into();
+        (figures["reads"], figures["link_mbit"]) = (json!(self.reads), self.link_mbit.into());
+        figures
+    }
+}
+
 pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
     let profile = if options.tenth { Profile::tenth() } else { Profile::tidewater(scale) };
     let mut profile = profile.at_sites(options.sites.into());
@@ -30,13 +68,20 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
     if let Some(mappers) = options.mappers {
         profile.job.stages[0].tasks = mappers;
     }
+    let name = if scale == 1 { "tidewater".into() } else { format!("tidewater-{scale}x") };
+    measure(&name, &profile, seed)
+}
+
+fn measure(name: &str, profile: &Profile, seed: u64) -> Value {
     let began = Instant::now();
     let (unchecked, sealed) = thread::scope(|scope| {
         let unchecked = scope.spawn(|| profile.unchecked().run(seed));
         let sealed = profile.run(seed);
         (unchecked.join().expect("a promise was broken in the simulation"), sealed)
     });
-    let name = if scale == 1 { "tidewater".into() } else { format!("tidewater-{scale}x") };
+    let per_base = |bytes: u64| bytes as f64 / profile.bases();
+    let (input, result) = (per_base(profile.job.input_bytes), per_base(profile.job.result_bytes()));
+    let (witnesses, forwarded) = (profile.costs.witness, per_base(sealed.bytes_forwarded));
     json!({
         "profile": name,
         "correct": unchecked.correct && sealed.correct,
@@ -52,6 +97,22 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
         "upload_hours": sealed.upload_seconds / 3600.0,
         "upload_cores": profile.upload_cores,
         "input_sent_times": sealed.input_sent_times,
+        "roofline_hours": sealed.roofline.seconds / 3600.0,
+        "notary_run_share": sealed.notary_run_share,
+        "bytes_per_base": {
+            "in": {
+                "upload": input,
+                "witnesses": witnesses,
+                "result": result,
+                "forwarded": forwarded,
+                "more_from_workers": per_base(sealed.bytes_to_notaries) - witnesses - result - forwarded,
+            },
+            "out": {
+                "input": input,
+                "forwarded": forwarded,
+                "more_to_workers": per_base(sealed.bytes_from_notaries) - input - forwarded,
+            },
+        },
         "operator_bytes": {
             "input": profile.job.input_bytes,
             "to_workers": sealed.bytes_from_notaries,

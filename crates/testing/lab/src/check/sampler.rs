@@ -62,7 +62,7 @@ impl Sampling {
         let starts = numbers.clone().step_by(BATCH_READS as usize);
         self.on_every_core(starts, SampleSource::Reads { index, of }, |counter, start| {
             let batch = start..numbers.end.min(start + BATCH_READS);
-            batch.for_each(|number| counter.add(&reads.get(number).bases, 1));
+            batch.for_each(|number| counter.add(reads.get(number).bases(), 1));
             Ok(())
         })
     }

@@ -34,9 +34,12 @@ pub struct Args {
     dir: PathBuf,
     #[arg(long, value_name = "FILE")]
     plan: PathBuf,
-    /// How many bases of natural reads, as in 480G
+    /// How many bases of reads, as in 480G
     #[arg(long)]
     bases: BaseCount,
+    /// What kind of reads, as for `assay lab reads`
+    #[arg(long, default_value = "natural")]
+    shape: Shape,
     /// Decides the reads
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -153,8 +156,17 @@ impl Args {
             (0..self.pipes.get()).map(|number| scratch.join(format!("reads-{number}.fa"))).collect();
         pipes.iter().try_for_each(|pipe| mkfifo(pipe, Mode::S_IRWXU)).context("cannot make a named pipe")?;
         let (bases, seed) = (self.bases.to_string(), self.seed.to_string());
-        let mut reads = assay
-            .command(["lab", "reads", "--shape", "natural", "--fasta", "--bases", &bases, "--seed", &seed]);
+        let mut reads = assay.command([
+            "lab",
+            "reads",
+            "--shape",
+            &self.shape.to_string(),
+            "--fasta",
+            "--bases",
+            &bases,
+            "--seed",
+            &seed,
+        ]);
         reads.args(self.source.iter().map(|it| format!("--share={}/{}", it.share.index, it.share.of)));
         let generator =
             Process::spawn(reads.args(PidRegistry::of(scratch).flag()).arg("--out").args(&pipes))?;
@@ -165,7 +177,7 @@ impl Args {
         let result = self.dir.join(format!("result-{}", status.id));
         eprintln!("Fetching the result into {}, and counting the reads again.", result.display());
         cluster.command(["job", "fetch", &status.id.to_string(), "--out"]).arg(&result).succeed()?;
-        let recipe = Recipe { bases: self.bases, seed: self.seed, shape: Shape::Natural };
+        let recipe = Recipe { bases: self.bases, seed: self.seed, shape: self.shape };
         let sampling = Sampling::for_bases(self.bases.0);
         check::compare(
             &result,

@@ -23,18 +23,20 @@ use serde::Deserialize;
 
 use super::{
     Fleet,
-    internet::{Home, Internet, Queued},
+    internet::{Home, Internet, Queued, Site},
     namespace::Namespace,
     owners::Owners,
 };
 use crate::{
     Assay, Liar, LinkRates, Metrics, Process, RunToEnd, ScratchDir,
+    bench::gauges::sum_byte_counters,
     cluster::{bytes_per_second, pid_registry::PidRegistry},
     liar::Collusion,
     waiting::{block_on, until},
 };
 
-const SERVERS: u8 = 3;
+/// So many servers have a coordinator as well as a notary, unless there are fewer.
+const COORDINATORS: u8 = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 /// Most of the time that it takes to make a home is spent waiting for the kernel.
 const BUILDERS: usize = 16;
@@ -71,18 +73,24 @@ struct ClientFile {
 
 impl Grid {
     /// Returns when the servers are ready, and a worker for each of `liars`, honest or not, has joined.
-    pub fn start(assay: &Assay, fleet: Fleet, is_checked: bool, liars: &[Option<Liar>]) -> Result<Self> {
+    pub fn start(
+        assay: &Assay,
+        fleet: Fleet,
+        site: Option<Site>,
+        is_checked: bool,
+        liars: &[Option<Liar>],
+    ) -> Result<Self> {
         let scratch = ScratchDir::new(assay)?;
         let (lab, deployed) = (scratch.path(), scratch.path().join("grid"));
         for folder in ["logs", "config"] {
             fs::create_dir(lab.join(folder))?;
         }
         fs::write(Collusion::of(lab).log(), "")?;
-        let addresses = (0..SERVERS).map(|number| Internet::server_address(number).to_string());
-        assay.command(["init", "--dir"]).arg(&deployed).args(addresses).succeed()?;
+        let servers = site.map_or(COORDINATORS, |site| site.notaries);
+        init(assay, &deployed, servers, site)?;
         let ClientFile { api, token } = toml::from_str(&fs::read_to_string(deployed.join("client.toml"))?)?;
 
-        let internet = Internet::new()?;
+        let internet = Internet::new(site)?;
         let mut grid = Self {
             assay: assay.clone(),
             fleet,
@@ -94,12 +102,12 @@ impl Grid {
             random: StdRng::seed_from_u64(fleet.seed),
             scratch,
         };
-        (0..SERVERS).try_for_each(|number| grid.start_server(number, is_checked))?;
+        (0..servers).try_for_each(|number| grid.start_server(number, is_checked))?;
         grid.await_that("the servers to be ready", async |client| {
             let Ok(status) = client.cluster().await else { return false };
             let mut nodes = status.coordinators.iter().chain(&status.notaries);
             nodes.all(|node| matches!(node.state, NodeState::Leader | NodeState::Ready))
-                && status.fleet.notaries == u64::from(SERVERS)
+                && status.fleet.notaries == u64::from(servers)
         })?;
         grid.add_workers(liars)?;
         grid.await_that("the workers to join", async |client| {
@@ -124,10 +132,10 @@ impl Grid {
             }
             fs::write(file, settings)?;
         }
-        self.assay
-            .command(["coordinator", "format", "--config"])
-            .arg(host.join("coordinator.toml"))
-            .succeed()?;
+        let coordinator = host.join("coordinator.toml");
+        if coordinator.exists() {
+            self.assay.command(["coordinator", "format", "--config"]).arg(coordinator).succeed()?;
+        }
         for file in files_in(&host, "service")? {
             let unit = relocate(&fs::read_to_string(&file)?, &host, &disk);
             let start = unit.lines().find_map(|line| line.strip_prefix("ExecStart="));
@@ -149,6 +157,9 @@ impl Grid {
 
     /// Gives each a new home. It does not wait for them to join.
     fn add_workers(&mut self, liars: &[Option<Liar>]) -> Result<()> {
+        if liars.is_empty() {
+            return Ok(());
+        }
         let numbers: Vec<_> = (self.homes.len()..).take(liars.len()).collect();
         let (internet, fleet) = (&self.internet, self.fleet);
         let build = |&number: &usize| {
@@ -286,15 +297,14 @@ impl Grid {
         nodes.map(|node| node.process.pid()).collect()
     }
 
-    /// The sum of a metric over the notaries.
-    pub fn notary_metric(&self, name: &str) -> Result<f64> {
+    /// Every byte counter of the notaries, summed.
+    pub fn operator_bytes(&self) -> Result<BTreeMap<String, f64>> {
         let authority = fs::read(self.dir().join("grid/ca.crt"))?;
         let token = fs::read_to_string(self.dir().join("grid/metrics.token")).unwrap_or_default();
         let notaries = block_on(self.client.cluster())?.notaries;
-        notaries
-            .iter()
-            .map(|notary| Metrics::scrape_trusting(&notary.url, &authority, token.trim())?.get(name))
-            .sum()
+        let scrapes =
+            notaries.iter().map(|notary| Metrics::scrape_trusting(&notary.url, &authority, token.trim()));
+        Ok(sum_byte_counters(scrapes.collect::<Result<Vec<_>>>()?))
     }
 }
 
@@ -303,6 +313,22 @@ impl Drop for Grid {
     fn drop(&mut self) {
         let _ = PidRegistry::of(self.dir()).stop_all();
     }
+}
+
+/// Writes the servers' folders. `assay init` takes only the hosts that have a coordinator.
+fn init(assay: &Assay, dir: &Path, servers: u8, site: Option<Site>) -> Result<()> {
+    let host = |number| format!("{}{}", Internet::server_address(number), site.map_or("", |_| "@site"));
+    let coordinators = if servers < COORDINATORS { 1 } else { COORDINATORS };
+    let link = site.map(|site| format!("--site-link=site={}", site.mbit));
+    assay.command(["init", "--dir"]).arg(dir).args(link).args((0..coordinators).map(host)).succeed()?;
+    if servers > coordinators {
+        assay
+            .command(["add-host", "--notary-only", "--dir"])
+            .arg(dir)
+            .args((coordinators..servers).map(host))
+            .succeed()?;
+    }
+    Ok(())
 }
 
 /// Moves `/etc/assay*` to the host's folder, and `/var/lib` to its disk.

@@ -8,6 +8,9 @@
 //!
 //! A line is a `tbf` each way. Every packet from or to a home passes the backbone's delay device once, and is then
 //! counted by nftables, and perhaps lost. Servers and client reach each other at once, and with no limit.
+//!
+//! With a [`Site`], the servers and this process are behind a router of their own, whose link to the backbone is a `tbf`
+//! each way too. Only the machine that uploads stays on the backbone.
 
 use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
 
@@ -27,6 +30,8 @@ use crate::{
 /// The backbone's own address. Packets to it wait at a home's line, but are not delayed, lost or counted.
 pub const BACKBONE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
 const CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
+const UPLOADER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 3);
+const SITE_ROUTER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 4);
 const SERVERS: &str = "198.51.100.0/24";
 /// The range that RFC 2544 reserves for benchmarks.
 const HOMES: &str = "198.18.0.0/15";
@@ -34,6 +39,8 @@ const FIRST_HOME: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const ONE_WAY: Duration = Duration::from_millis(40);
 const LOSES_ONE_IN: u32 = 1000;
 const BUFFER: Duration = Duration::from_millis(200);
+/// One round trip, as is usual for a link that is not a home's.
+const SITE_BUFFER: Duration = ONE_WAY.saturating_mul(2);
 /// A packet with fewer hops to live dies on the way, as those that only open a NAT are meant to.
 const HOPS: u8 = 8;
 /// Both ends of every cable have one hardware address and no ARP, whose packets a full line could drop.
@@ -43,8 +50,17 @@ const CORES_PER_DELAY_QUEUE: usize = 2;
 
 pub struct Internet {
     backbone: Namespace,
+    site_router: Option<Namespace>,
     client: Namespace,
     delay: DelayLine,
+}
+
+/// Servers that share one link.
+#[derive(Clone, Copy)]
+pub struct Site {
+    pub notaries: u8,
+    /// Each way, with all headers.
+    pub mbit: f64,
 }
 
 /// What a home's router does to UDP. None lets in a packet that was not asked for.
@@ -90,11 +106,13 @@ pub struct Traffic(BTreeMap<String, Count>);
 pub struct Queued {
     pub packets: u64,
     pub drops: u64,
+    /// Of those passed on, with their Ethernet headers.
+    pub bytes: u64,
 }
 
 impl Internet {
     /// Connects the calling thread's namespace as the client's.
-    pub fn new() -> Result<Self> {
+    pub fn new(site: Option<Site>) -> Result<Self> {
         let (backbone, client) = (Namespace::new()?, Namespace::current()?);
         backbone.make_router()?;
         let queues = cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE);
@@ -111,9 +129,21 @@ impl Internet {
             rule add pref 21 to {HOMES} lookup 100"
         ))?;
         backbone.run("nft -f -", &backbone_rules())?;
-        let internet = Self { backbone, client, delay };
-        internet.connect(&internet.client, "client", CLIENT)?;
+        let site_router = site.map(|site| add_site(&backbone, site)).transpose()?;
+        let internet = Self { backbone, site_router, client, delay };
+        connect(internet.servers_router(), &internet.client, "client", CLIENT)?;
         Ok(internet)
+    }
+
+    fn servers_router(&self) -> &Namespace {
+        self.site_router.as_ref().unwrap_or(&self.backbone)
+    }
+
+    /// A machine on the backbone, and so outside any site.
+    pub fn add_uploader(&self) -> Result<Namespace> {
+        let machine = Namespace::new()?;
+        connect(&self.backbone, &machine, "uploader", UPLOADER)?;
+        Ok(machine)
     }
 
     /// The address of the server with this number, from 0.
@@ -123,7 +153,7 @@ impl Internet {
 
     pub fn add_server(&self, number: u8) -> Result<Namespace> {
         let server = Namespace::new()?;
-        self.connect(&server, &format!("server{number}"), Self::server_address(number))?;
+        connect(self.servers_router(), &server, &format!("server{number}"), Self::server_address(number))?;
         Ok(server)
     }
 
@@ -132,9 +162,9 @@ impl Internet {
         let (router, pc) = (Namespace::new()?, Namespace::new()?);
         let cable = format!("home{number}");
         router.make_router()?;
-        self.connect(&router, &cable, Ipv4Addr::from_bits(FIRST_HOME.to_bits() + number))?;
-        shape(&self.backbone, &cable, line.down_mbit)?;
-        shape(&router, "wan", line.up_mbit)?;
+        connect(&self.backbone, &router, &cable, Ipv4Addr::from_bits(FIRST_HOME.to_bits() + number))?;
+        shape(&self.backbone, &cable, line.down_mbit, BUFFER)?;
+        shape(&router, "wan", line.up_mbit, BUFFER)?;
         router.run("nft -f -", &router_rules(nat, table.router_flows))?;
         if let Some(seconds) = table.router_timeout {
             for setting in ["udp_timeout", "udp_timeout_stream"] {
@@ -154,21 +184,6 @@ impl Internet {
         Ok(Home { pc, router, line })
     }
 
-    fn connect(&self, machine: &Namespace, cable: &str, address: Ipv4Addr) -> Result<()> {
-        self.backbone.ip(&format!(
-            "link add {cable} {PLUG} type veth peer name wan {PLUG} netns {}
-            link set {cable} up
-            route add {address}/32 dev {cable}",
-            machine.path()
-        ))?;
-        machine.ip(&format!(
-            "link set lo up
-            address add {address}/32 dev wan
-            link set wan up
-            route add default via {BACKBONE} dev wan onlink"
-        ))
-    }
-
     pub fn backbone(&self) -> &Namespace {
         &self.backbone
     }
@@ -185,7 +200,13 @@ impl Internet {
 
     /// The lines towards all homes together.
     pub fn downlinks(&self) -> Result<Queued> {
-        queued(&self.backbone)
+        queued(&self.backbone, "home")
+    }
+
+    /// The site's link, inwards and outwards. With no site, nothing has crossed it.
+    pub fn site_link(&self) -> Result<[Queued; 2]> {
+        let Some(router) = &self.site_router else { return Ok(Default::default()) };
+        Ok([queued(&self.backbone, "site")?, queued(router, "wan")?])
     }
 
     pub fn late_packets(&self) -> u64 {
@@ -212,7 +233,7 @@ impl Drop for Internet {
 
 impl Home {
     pub fn uplink(&self) -> Result<Queued> {
-        queued(&self.router)
+        queued(&self.router, "wan")
     }
 }
 
@@ -228,6 +249,32 @@ impl Traffic {
         };
         Self(self.0.iter().map(since).collect())
     }
+}
+
+/// Returns the site's router.
+fn add_site(backbone: &Namespace, site: Site) -> Result<Namespace> {
+    let router = Namespace::new()?;
+    router.make_router()?;
+    connect(backbone, &router, "site", SITE_ROUTER)?;
+    backbone.ip(&format!("route add {SERVERS} dev site"))?;
+    shape(backbone, "site", site.mbit, SITE_BUFFER)?;
+    shape(&router, "wan", site.mbit, SITE_BUFFER)?;
+    Ok(router)
+}
+
+fn connect(router: &Namespace, machine: &Namespace, cable: &str, address: Ipv4Addr) -> Result<()> {
+    router.ip(&format!(
+        "link add {cable} {PLUG} type veth peer name wan {PLUG} netns {}
+        link set {cable} up
+        route add {address}/32 dev {cable}",
+        machine.path()
+    ))?;
+    machine.ip(&format!(
+        "link set lo up
+        address add {address}/32 dev wan
+        link set wan up
+        route add default via {BACKBONE} dev wan onlink"
+    ))
 }
 
 fn backbone_rules() -> String {
@@ -279,22 +326,37 @@ fn router_rules(nat: Nat, flows_max: Option<u32>) -> String {
     )
 }
 
-fn shape(namespace: &Namespace, device: &str, mbit: f64) -> Result<()> {
+fn shape(namespace: &Namespace, device: &str, mbit: f64, buffer: Duration) -> Result<()> {
     /// A full packet, with its Ethernet header.
     const FRAME_BYTES: f64 = 1514.0;
     let rate = bytes_per_second(mbit);
     let burst = (rate / 1000.0).max(2.0 * FRAME_BYTES);
-    let limit = (rate * BUFFER.as_secs_f64()).max(burst);
+    let limit = (rate * buffer.as_secs_f64()).max(burst);
     let command =
         format!("tc qdisc add dev {device} root tbf rate {rate:.0}bps burst {burst:.0} limit {limit:.0}");
     namespace.run(&command, "").map(drop)
 }
 
-/// The sum over the namespace's `tbf` queues.
-fn queued(namespace: &Namespace) -> Result<Queued> {
+/// The sum over the namespace's `tbf` queues on the devices whose names begin so.
+fn queued(namespace: &Namespace, devices: &str) -> Result<Queued> {
     let queues: Vec<Value> = serde_json::from_str(&namespace.run("tc -j -s qdisc show", "")?)?;
-    let lines = queues.iter().filter(|queue| queue["kind"] == "tbf");
+    let is_wanted = |queue: &Value| queue["dev"].as_str().is_some_and(|name| name.starts_with(devices));
+    let lines = queues.iter().filter(|queue| queue["kind"] == "tbf" && is_wanted(queue));
     lines.map(|line| Ok(Queued::deserialize(line)?)).sum()
+}
+
+impl Queued {
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            packets: self.packets - earlier.packets,
+            drops: self.drops - earlier.drops,
+            bytes: self.bytes - earlier.bytes,
+        }
+    }
+
+    pub fn lost_share(self) -> f64 {
+        self.drops as f64 / (self.drops + self.packets).max(1) as f64
+    }
 }
 
 impl std::iter::Sum for Queued {
@@ -302,6 +364,7 @@ impl std::iter::Sum for Queued {
         all.fold(Self::default(), |sum, it| Self {
             packets: sum.packets + it.packets,
             drops: sum.drops + it.drops,
+            bytes: sum.bytes + it.bytes,
         })
     }
 }

@@ -18,14 +18,19 @@ use assay_sim::{
 };
 use serde_json::{Value, json};
 
-use super::{Options, delay::TOLERANCE, grid::Grid, starvation::Trial, timeline::Timeline};
+use super::{
+    Options, Setup, commons::LinkUse, delay::TOLERANCE, grid::Grid, internet::Queued, namespace::Namespace,
+    starvation::Trial, timeline::Timeline,
+};
 use crate::{
     Churn,
     bench::{
         dataset::Dataset,
         leg::{Payload, copy_files},
+        timeline::StageTimes,
         workload::Cost,
     },
+    cluster::cores,
     liar::Collusion,
     waiting::{block_on, pause},
 };
@@ -42,8 +47,7 @@ pub struct Leg<'a> {
     pub name: &'a str,
     pub options: &'a Options,
     pub dataset: &'a Dataset,
-    pub workers: usize,
-    pub estimate: Payload,
+    pub setup: Setup<'a>,
     pub churn: Option<Churn>,
 }
 
@@ -62,14 +66,17 @@ struct Watched {
     status: Option<JobStatus>,
     payload: Payload,
     timeline: Timeline,
+    stage_times: StageTimes,
     trial: Option<Trial>,
 }
 
 impl Leg<'_> {
     pub fn run(mut self, grid: &mut Grid) -> Result<Value> {
+        let uploader = grid.internet.add_uploader()?;
         let (traffic_before, cpu_before) = (grid.internet.traffic()?, grid.cpu_seconds());
         let pings_before = grid.owners.count();
-        let watched = self.watch(grid, Timeline::begin(traffic_before.clone(), pings_before));
+        let timeline = Timeline::begin(traffic_before.clone(), grid.internet.site_link()?, pings_before);
+        let watched = self.watch(grid, uploader, timeline);
         let (traffic, added_delay) =
             (grid.internet.traffic()?.since(&traffic_before), grid.owners.since(pings_before));
         let mut cpu: BTreeMap<_, _> = grid
@@ -79,7 +86,8 @@ impl Leg<'_> {
             .collect();
         let kept = self.options.common.logs.as_ref().map(|logs| logs.join(self.name));
         kept.iter().try_for_each(|kept| copy_files(&grid.dir().join("logs"), kept))?;
-        let Watched { seconds, upload, status, mut payload, timeline, trial } = watched?;
+        let Watched { seconds, upload, status, mut payload, timeline, stage_times, trial } = watched?;
+        let site_link = timeline.site_link(grid)?;
         kept.iter().try_for_each(|kept| save(&timeline, &kept.join("timeline.jsonl")))?;
         let (upload, status) =
             upload.zip(status).context("the job was stopped before it was acknowledged")?;
@@ -88,31 +96,60 @@ impl Leg<'_> {
         let trusted_cpu: f64 =
             cpu.iter().filter(|(role, _)| *role != "worker").map(|(_, seconds)| seconds).sum();
 
+        let operator_bytes = grid.operator_bytes()?;
+        let counted = |name: &str| {
+            operator_bytes.get(name).copied().with_context(|| format!("notaries count no {name} bytes"))
+        };
         let is_stopped = !status.phase.is_final();
-        if is_stopped {
-            payload = self.estimate;
+        if is_stopped && !self.setup.is_upload_only {
+            payload = self.setup.estimate();
         } else {
-            payload.set_apart_witnesses(&status, grid.notary_metric("assay_notary_result_bytes_total")?);
-            payload.input = grid.notary_metric("assay_notary_input_bytes_total")?;
+            payload.set_apart_witnesses(&status, counted("result")?);
+            payload.input = counted("input")?;
         }
+        let link = self.setup.site.map(|site| LinkUse {
+            site,
+            carried: site_link,
+            operator_bytes: &operator_bytes,
+            payload,
+        });
+        let Value::Object(mut figures) = json!({
+            "upload_seconds": upload.wall.as_secs_f64(),
+            "upload_share_of_link": link.as_ref().map(|link| link.upload_share(upload.wall)),
+            "bytes_per_base": link.as_ref().map(|link| link.bytes_per_base(self.setup.bases.0)),
+            "site_link": link.as_ref().map(|link| link.load(seconds)),
+            "operator_bytes": operator_bytes,
+            "cpu_seconds": cpu,
+            "cores_used": timeline.mean(|second| second.cores_used),
+        }) else {
+            unreachable!("figures have names")
+        };
+        if self.setup.is_upload_only {
+            // There is no root yet. The job was acknowledged, which says that its input is saved.
+            figures.insert("correct".into(), (status.failure.is_none() && !grid.has_misbehaved()?).into());
+            return Ok(figures.into());
+        }
+
         let correct = match (is_stopped, grid.has_misbehaved()?) {
             (_, true) => Some(false),
             (true, false) => None,
             (false, false) => Some(self.dataset.is_answered_by(&status)?),
         };
         let uplinks = timeline.mean(|second| second.uplinks).unwrap_or_else(|| grid.uplinks());
-        let floor_seconds = payload.floor_seconds(uplinks, f64::INFINITY);
+        let rates = Links { uplinks, notaries: self.setup.notary_link() };
+        let floor_seconds = payload.floor_seconds(uplinks, rates.notaries);
         let samples = timeline.seconds().iter().skip(ROOFLINE_SECONDS - 1).step_by(ROOFLINE_SECONDS);
-        let sent = samples.map(|second| (second.seconds.min(seconds), second.sent_bytes));
-        let sent = sent.chain([(seconds, traffic.get("from_homes").bytes)]);
-        let carried: Vec<_> =
-            sent.map(|(time, bytes)| (time, Links { uplinks: bytes as f64, notaries: 0.0 })).collect();
-        let (demand, rates) = (payload.demand(self.workers), Links { uplinks, notaries: f64::INFINITY });
+        let sent =
+            samples.map(|second| (second.seconds.min(seconds), second.sent_bytes, second.site_bytes[0]));
+        let sent = sent.chain([(seconds, traffic.get("from_homes").bytes, site_link[0].bytes)]);
+        let carried: Vec<_> = sent
+            .map(|(time, up, inwards)| (time, Links { uplinks: up as f64, notaries: inwards as f64 }))
+            .collect();
+        let demand = payload.demand(self.setup.workers);
         let roofline = Roofline::of(demand, rates, WireOverhead::IN_HOMES, &carried);
         eprintln!("{}: {seconds:.0} s, or {roofline}", self.name);
         let [up, down] = grid.lines()?;
-        let lost = |drops: u64, packets: u64| drops as f64 / (drops + packets).max(1) as f64;
-        let to_workers = grid.notary_metric("assay_notary_to_workers_bytes_total").ok();
+        let (to_workers, progress) = (counted("to_workers").ok(), status.progress);
         let busy_share = timeline.mean(|second| f64::from(second.cores_used > BUSY.0)).unwrap_or_default();
         let mishandled_share = grid.internet.mishandled_share()?;
         let machine_was_the_limit = busy_share > BUSY.1 || mishandled_share > MISHANDLED_SHARE_MAX;
@@ -124,12 +161,11 @@ impl Leg<'_> {
                 100.0 * mishandled_share
             );
         }
-        Ok(json!({
+        let Value::Object(more) = json!({
             "correct": correct,
             "stopped_at_percent": is_stopped.then_some(status.activity.work_done_percent),
             "failure": status.failure,
             "seconds": seconds,
-            "upload_seconds": upload.wall.as_secs_f64(),
             "floor_seconds": floor_seconds,
             "time_vs_floor": seconds / floor_seconds,
             "time_vs_roofline": seconds / roofline.seconds,
@@ -137,17 +173,18 @@ impl Leg<'_> {
             "wire_over_payload": traffic.get("from_homes").bytes as f64 / payload.sent_by_workers(),
             "operator_sent_times": traffic.get("servers_to_homes").bytes as f64 / payload.input,
             "input_sent_times": to_workers.map(|bytes| bytes / payload.input),
-            "lost_at_lines": lost(up.drops + down.drops, up.packets + down.packets),
-            "lost_at_uplinks": lost(up.drops, up.packets),
+            "lost_at_lines": Queued::lost_share([up, down].into_iter().sum()),
+            "lost_at_uplinks": up.lost_share(),
             "added_delay_ms": added_delay,
-            "regenerated_share": status.progress.regenerated as f64 / status.progress.tasks as f64,
+            "regenerated_share": progress.regenerated as f64 / progress.tasks as f64,
+            "notary_run_share": progress.notary_runs as f64 / (progress.runs + progress.notary_runs) as f64,
+            "eta_errors": stage_times.eta_errors(Duration::from_secs_f64(seconds)),
             "uplinks_used": timeline.mean(|second| second.uplinks_used),
             "traffic": traffic,
             "payload_bytes": payload,
             "widths": status.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>(),
-            "progress": status.progress,
+            "progress": progress,
             "trusted_share": self.dataset.reference_cpu.map(|reference| trusted_cpu / reference.as_secs_f64()),
-            "cpu_seconds": cpu,
             "worker_peak_rss_mb": grid.worker_peak_rss_bytes().map(|bytes| bytes as f64 / 1e6),
             "lies": Collusion::of(grid.dir()).lies()?.len(),
             "convicted": status.convicted.len(),
@@ -155,21 +192,30 @@ impl Leg<'_> {
             "nodes_that_stopped": grid.stopped(),
             "starvation": starvation,
             "machine_was_the_limit": machine_was_the_limit,
-            "cores_used": timeline.mean(|second| second.cores_used),
             "packets_late_share": mishandled_share,
-        }))
+        }) else {
+            unreachable!("figures have names")
+        };
+        figures.extend(more);
+        Ok(figures.into())
     }
 
-    fn watch(&mut self, grid: &mut Grid, timeline: Timeline) -> Result<Watched> {
-        let floor_seconds = self.estimate.floor_seconds(grid.uplinks(), f64::INFINITY);
+    fn watch(&mut self, grid: &mut Grid, uploader: Namespace, timeline: Timeline) -> Result<Watched> {
+        let floor_seconds = self.setup.estimated_floor_seconds(grid.uplinks());
         let limit_seconds = self.options.stop_at.map_or(f64::INFINITY, |times| times * floor_seconds);
         let (began, (sender, seen)) = (Instant::now(), mpsc::channel());
         let mut submit = grid.command(["job", "submit", "--json"]);
-        submit.args(self.options.common.widths.flags()).args(&self.dataset.files);
+        submit
+            .args(self.options.common.widths.flags())
+            .args(self.setup.submit_flags)
+            .args(&self.dataset.files);
         let (client, dir) = (grid.client.clone(), grid.dir().to_owned());
+        let mut client_cores = cores::allowed()?;
+        client_cores.truncate(self.setup.client_cores.unwrap_or(usize::MAX));
         // The client has a thread to itself, so that neither it nor the timeline can delay the other.
         let client = thread::spawn(move || {
-            let (upload, printed) = Cost::of(&mut submit, &dir)?;
+            let (upload, printed) =
+                uploader.enter(|| cores::allow(&client_cores).and_then(|()| Cost::of(&mut submit, &dir)))?;
             sender.send(Seen::Uploaded(upload))?;
             follow(&client, &serde_json::from_str(&printed)?, &sender)
         });
@@ -180,6 +226,7 @@ impl Leg<'_> {
             status: None,
             payload: Payload::default(),
             timeline,
+            stage_times: StageTimes::begin(None),
             trial: None,
         };
         loop {
@@ -192,7 +239,8 @@ impl Leg<'_> {
                 }
                 Ok(Seen::Status(status, when)) => {
                     watched.payload.see(&status);
-                    if watched.status.insert(*status).phase.is_final() {
+                    watched.stage_times.see(&status);
+                    if watched.status.insert(*status).phase.is_final() || self.setup.is_upload_only {
                         return Ok(Watched { seconds: (when - began).as_secs_f64(), ..watched });
                     }
                 }

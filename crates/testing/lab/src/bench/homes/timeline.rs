@@ -6,13 +6,17 @@ use anyhow::Result;
 use assay_api::JobStatus;
 use serde::Serialize;
 
-use super::{grid::Grid, internet::Traffic, owners::AddedDelay};
+use super::{
+    grid::Grid,
+    internet::{Queued, Traffic},
+    owners::AddedDelay,
+};
 use crate::cluster::cores::Ticks;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A printed row is the mean of so many seconds.
 const ROW_SECONDS: usize = 5;
-const HEADING: &str = "     s  uplinks = TCP + UDP to servers + peers  kpackets/s  operator MB/s  dials/s  cores  \
+const HEADING: &str = "     s  uplinks = TCP + UDP to servers + peers  kpackets/s  operator MB/s  site MB/s in/out  dials/s  cores  \
                        p95 ms up/down  regenerated  running/current/proven";
 
 pub struct Timeline {
@@ -20,6 +24,7 @@ pub struct Timeline {
     /// At the last sample. The number is that of the owners' pings.
     last: (Instant, Traffic, Ticks, usize),
     seconds: Vec<Second>,
+    site_link_before: [Queued; 2],
 }
 
 /// Counts are those at `seconds`, and rates are since the sample before.
@@ -28,6 +33,9 @@ pub struct Second {
     pub seconds: f64,
     /// All that has left the homes since the leg began.
     pub sent_bytes: u64,
+    /// All that has crossed the site's link since then, inwards and outwards.
+    pub site_bytes: [u64; 2],
+    site_bytes_per_s: [f64; 2],
     /// The sum of the volunteers' uplinks, in bytes a second.
     pub uplinks: f64,
     /// This and the next four are bytes a second, over `uplinks`.
@@ -50,10 +58,10 @@ pub struct Second {
 }
 
 impl Timeline {
-    pub fn begin(traffic: Traffic, pings: usize) -> Self {
+    pub fn begin(traffic: Traffic, site_link_before: [Queued; 2], pings: usize) -> Self {
         eprintln!("{HEADING}");
         let began = Instant::now();
-        Self { began, last: (began, traffic, Ticks::now(), pings), seconds: Vec::new() }
+        Self { began, last: (began, traffic, Ticks::now(), pings), seconds: Vec::new(), site_link_before }
     }
 
     /// Call it often.
@@ -69,10 +77,14 @@ impl Timeline {
         let share = |counter| traffic.get(counter).bytes as f64 / interval / uplinks;
         let packets_per_s = |counter| traffic.get(counter).packets as f64 / interval;
         let stages = status.iter().flat_map(|status| &status.activity.stages);
+        let site_bytes = self.site_link(grid)?.map(|it| it.bytes);
+        let site_before = self.seconds.last().map_or([0; 2], |last| last.site_bytes);
         self.seconds.push(Second {
             seconds: (now.0 - self.began).as_secs_f64(),
             sent_bytes: self.seconds.last().map_or(0, |last| last.sent_bytes)
                 + traffic.get("from_homes").bytes,
+            site_bytes,
+            site_bytes_per_s: [0, 1].map(|way| (site_bytes[way] - site_before[way]) as f64 / interval),
             uplinks,
             uplinks_used: share("from_homes"),
             tcp_to_servers: share("tcp_to_servers"),
@@ -92,6 +104,12 @@ impl Timeline {
             eprintln!("{}", row(&self.seconds[self.seconds.len() - ROW_SECONDS..]));
         }
         Ok(())
+    }
+
+    /// What has crossed the site's link since the leg began, inwards and outwards.
+    pub fn site_link(&self, grid: &Grid) -> Result<[Queued; 2]> {
+        let now = grid.internet.site_link()?;
+        Ok([0, 1].map(|way| now[way].since(self.site_link_before[way])))
     }
 
     pub fn seconds(&self) -> &[Second] {
@@ -120,7 +138,7 @@ fn row(seconds: &[Second]) -> String {
     let stages: String =
         last.stages.iter().map(|[a, b, c]| format!("{:>15}", format!("{a}/{b}/{c}"))).collect();
     format!(
-        "{:6.0}{:8.0}%{:5.0}%{:5.0}%{:18.0}%{:12.1}{:15.1}{:9.0}{:6.0}%{:11.0}/{:<4.0}{:13}{stages}",
+        "{:6.0}{:8.0}%{:5.0}%{:5.0}%{:18.0}%{:12.1}{:15.1}{:13.1}/{:<4.1}{:9.0}{:6.0}%{:11.0}/{:<4.0}{:13}{stages}",
         last.seconds,
         percent(|it| it.uplinks_used),
         percent(|it| it.tcp_to_servers),
@@ -128,6 +146,8 @@ fn row(seconds: &[Second]) -> String {
         percent(|it| it.udp_to_peers),
         mean(seconds, |it| it.packets_per_s) / 1e3,
         mean(seconds, |it| it.operator_vs_uplinks * it.uplinks) / 1e6,
+        mean(seconds, |it| it.site_bytes_per_s[0]) / 1e6,
+        mean(seconds, |it| it.site_bytes_per_s[1]) / 1e6,
         mean(seconds, |it| it.dials_per_s),
         percent(|it| it.cores_used),
         mean(seconds, |it| it.added_delay_ms.up_p95),

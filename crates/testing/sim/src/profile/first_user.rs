@@ -1,0 +1,89 @@
+//! The first user's job: diverse reads, behind an operator's link that is scarce.
+
+use assay_tidewater::{
+    Params,
+    plan::{self, Overrides},
+};
+
+use super::{Costs, Pace, Profile, SUMMARY_FAN_IN, Start, job_at};
+use crate::{JobModel, MachineModel, profile::Liars};
+
+/// The parts of a long pipe grow to the most that a notary takes.
+const PIPE_PART_BYTES: u64 = 128 << 20;
+
+impl Profile {
+    /// The target job, behind a link of so many Mbit/s. The first user has [`Costs::OCEAN`] and 1,000.
+    pub fn tidewater_1g(costs: Costs, link_mbit: f64) -> Self {
+        let like = Self::tidewater(1);
+        let (bases, each) = (like.bases(), link_mbit / like.notaries as f64);
+        let notary = MachineModel { down_mbit: each, up_mbit: each, ..like.notary };
+        let pace = Pace::Windowed { notaries: like.notaries };
+        Self { costs, notary, pace, ..like }.planned(bases, Overrides::default())
+    }
+
+    /// Five times the reads on four times the workers. They come through pipes, with no declared size.
+    pub fn tidewater_100(costs: Costs, link_mbit: f64) -> Self {
+        let like = Self::tidewater_1g(costs, link_mbit);
+        let (bases, liars) = (5.0 * like.bases(), Liars::EachOnce(2000));
+        let like = Self { workers: 100_000, liars, upload_cores: 32, start: Start::AsForPipes, ..like };
+        let (params, fleet, any) = (Params::default(), like.fleet(), Overrides::default());
+        let parts = vec![PIPE_PART_BYTES; (bases * costs.input / PIPE_PART_BYTES as f64).ceil() as usize];
+        let tallied = plan::draft_for_pipes(params, fleet, any);
+        let pipeline = plan::finish_for_pipes(&tallied, params, fleet, any, &parts);
+        let job = job_at(costs, bases, [0, 1, 2].map(|stage| pipeline.stage(stage).tasks), SUMMARY_FAN_IN);
+        Self { job: JobModel { parts: parts.len() as u32, ..job }, ..like }
+    }
+
+    /// A tenth of this job, fleet and link, on three notaries. The tasks are as large, and the upload keeps the whole one's pace.
+    pub fn a_tenth(self) -> Self {
+        let widths = [0, 1, 2].map(|stage| self.job.stages[stage].tasks / 10);
+        let job = job_at(self.costs, self.bases() / 10.0, widths, SUMMARY_FAN_IN);
+        let (workers, link_each) = (self.workers / 10, self.notaries as f64 / 30.0);
+        Self {
+            job: JobModel { parts: self.job.parts / 10, ..job },
+            workers,
+            liars: Liars::EachOnce(workers / 50),
+            notaries: 3,
+            notary: MachineModel { cores: 8, ..self.notary.with_links_times(link_each) },
+            scaled_down: 10,
+            ..self
+        }
+    }
+
+    /// The `commons` benchmark: the first user at a twentieth of the link.
+    pub fn commons() -> Self {
+        let like = Self::homes();
+        Self {
+            costs: Costs::OCEAN_SMALL,
+            workers: 125,
+            worker: MachineModel { down_mbit: 100.0, up_mbit: 20.0, ..like.worker },
+            nats: Some([0, 0]),
+            notaries: 8,
+            notary: MachineModel { down_mbit: 50.0 / 8.0, up_mbit: 50.0 / 8.0, ..like.notary },
+            churn_per_hour: 0.2 * 3600.0 / 50.0,
+            upload_cores: 1,
+            is_upload_capped: true,
+            pace: Pace::Windowed { notaries: 8 },
+            ..like
+        }
+        .planned(4e9, Overrides::default())
+    }
+}
+
+impl Costs {
+    /// `ocean` reads. The bytes are measured by tidewater's `full_buckets` example for 9.5 Tbases. The seal's time is assumed.
+    pub const OCEAN: Self = Self {
+        input: 0.2594,
+        shuffle: 0.594,
+        solid: 0.087,
+        witness: 0.153,
+        shard: 0.087,
+        seal_ns: [5.0, 1.1],
+        ..Self::FULL_SIZE
+    };
+    /// Likewise for `soil` reads.
+    pub const SOIL: Self = Self { shuffle: 0.596, solid: 0.14, witness: 0.283, shard: 0.14, ..Self::OCEAN };
+    /// The bytes of a real run of `commons`.
+    const OCEAN_SMALL: Self =
+        Self { input: 0.2594, shuffle: 0.606, solid: 0.073, witness: 0.107, shard: 0.073, ..Self::TERABYTE };
+}
