@@ -176,6 +176,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |
+| [one-format](one-format.md) | Running one format, and only replaying the older ones. |
 
 ## Runs and checks
 

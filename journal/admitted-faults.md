@@ -105,7 +105,7 @@
 | C4 | Jobs that fit no volunteer's disk "all end", but may wait for disk. | No bug | They wait only if the notaries have no room either, when nothing could run them. |
 | C4 | Such jobs have stalled. | Fixed | [How](standstills.md). Test: [`small-twin-of-20-tb`](../tests/known-bugs/small-twin-of-20-tb). |
 | C5 | Only lost input fails a job, yet jobs fail for room. | No bug | The promise is about faults, and now says so. The sentence on k-mer jobs is about quotas, and now says so too. |
-| C5 | Until activation, a filled disk fails a job from 0.4.0. | No fix | Format 4 is frozen, and [our attempt lost input](bugs/upgraded-job-fails-for-filled-disk.md#why-it-stays-until-activation). [Its script](../tests/known-bugs/upgraded-job-fails-for-filled-disk) is expected to fail. |
+| C5 | Until activation, a filled disk fails a job from 0.4.0. | No fix | Format 4 is frozen, and [our attempt lost input](bugs/upgraded-job-fails-for-filled-disk.md#why-it-stays-until-activation). Its script is expected to fail. |
 | C6 | "No report" adds to credit, but fuel is the workers' word. | Open | As K40. The promise now names the bug, and the changelog has the change. |
 | C7 | A dataset "stays until it is deleted", and serves "every k". | No bug | Retention is the operator's own order to delete. Releases before 0.5.0 dropped what other k need, so those are refused. The two documents now say both. |
 | C8 | Snapshots turn a grid back with no cold start, against the guarantees. | Fixed | As K2: it is a cold start, and nothing expires. The guarantees now name such snapshots among the operator's ways back. |

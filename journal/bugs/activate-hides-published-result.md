@@ -6,5 +6,5 @@
 - **Fix:** A grid that has been restored refuses to publish while its format counts no publications, and says to activate first. So no confirmed publication is undone.
   Our first fix refused only what the coordinator's own list would hide, and an independent check published at one with a new disk.
   Counting it in that coordinator's list alone would not do: the result could be unpublished at another, and the higher count would make it public after the next restore.
-- **Test:** `what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation`; [`activate-hides-published-result`](../../tests/known-bugs/activate-hides-published-result).
+- **Test:** `what_was_last_ordered_for_a_result_outlasts_a_restore_across_the_activation`; `activate-hides-published-result`.
 - **Cost:** A grid of format 5 that was ever restored cannot publish, or edit a page, between its upgrade and the activation.

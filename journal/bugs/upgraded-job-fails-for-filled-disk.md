@@ -17,4 +17,4 @@ Until then the ledger is in format 4, which hosts of 0.5.0 and 0.6.0 may be repl
 | Keep it out of the log | [We built that](upgraded-job-shuts-the-door.md). The ledger then does not know that the job lacks room, so cancelling it deleted its input. |
 | Activate format 6 unasked | That shuts out any host of an earlier release, and cannot be undone. |
 
-So the changelog says to activate as soon as the hosts are up. [The script](../../tests/known-bugs/upgraded-job-fails-for-filled-disk) does not, and is expected to fail.
+So the changelog says to activate as soon as the hosts are up. The script does not, and is expected to fail.

@@ -9,7 +9,7 @@
 
 ## A second cause
 
-- **How it showed:** [The script](../../tests/known-bugs/upgraded-upload-deadlocks-job) still hung in one run of three. The job had outgrown its claim, and should have failed. But the disk's measure had fallen by 5 MB.
+- **How it showed:** The script still hung in one run of three. The job had outgrown its claim, and should have failed. But the disk's measure had fallen by 5 MB.
 - **Cause:** The ledger blamed an outage, for which a job waits, if the job's *next* output would have fitted before it. That holds for every job that runs out of room, once a disk has shrunk by one output.
 - **Fix:** From format 6, the rest of the stage must have fitted too. Each of its outputs is taken to be the smaller of the one that waits and the mean of those before.
   The mean of all would fail a job in a real outage for one huge file. Jobs from before any measure now follow the same rule.

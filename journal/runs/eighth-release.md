@@ -38,7 +38,7 @@ These ran side by side on 32 cores, with a load of up to 680. Each verdict is th
 |---|---|
 | The independent record above | Nothing lost, wrong or moved backward. Five alarms were traced to the checker or its harness. It does not check most promises about input, pipelines, buckets or secrets, and its inputs had at most 16 Mbases. No packet was lost or delayed. |
 | Grids of 9f5d25ad, 17413444, 83f7fabc and 61b4bf42, upgraded in mid-job by an independent check | Old results are the same bytes, and verify. Running and new jobs equal the reference. Pipelines, open uploads and buckets were not part of it. |
-| The 75 scripts of the bugs in 0.5.0, also on f43306b5 | 72 hold. [One fails until activation](../../tests/known-bugs/upgraded-job-fails-for-filled-disk), and two need our adapted copies. |
+| The 75 scripts of the bugs in 0.5.0, also on f43306b5 | 72 hold. One fails until activation, and two need our adapted copies. |
 | Their controls | 72 hold. The same two have no set-up, and neither has `open-backup-grants-held-room`: its control now waits too, for [the room that a backup holds](../bugs/claim-is-not-there.md). |
 | The 135 older scripts | 127 hold. Seven need our adapted copies, as before, and the three of those that are run by hand hold on f43306b5. `small-log-deadlocks-jobs` lost a race that our copy avoids, and its second job failed for room. |
 | Their controls | 128 hold. Six of the same seven have no set-up, and neither has `compile-bomb`'s. |

@@ -3,7 +3,8 @@
 //! Every replica must apply a log to the same effect, whichever release wrote it. So a ledger behaves as its format did until
 //! [`Command::Activate`] is applied, and every replica migrates at that same entry.
 //!
-//! This release only replays formats 2 and 3, and migrates before it logs anything of its own. `snapshot` reads their snapshots.
+//! This release only replays the formats before [`OLDEST_WRITTEN_FORMAT`], and migrates before it logs anything of its own.
+//! `snapshot` reads their snapshots.
 
 mod snapshot;
 

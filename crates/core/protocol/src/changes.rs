@@ -7,7 +7,7 @@
 use assay_commitment::{BadSignature, NodeId, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientCapability, FetchCapability, Member, Roster};
+use crate::{ClientCapability, FetchCapability, Roster};
 
 /// The part of a [`Roster`] that is empty in a new grid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,28 +95,6 @@ pub struct RetiredKey {
 /// A coordinator signs the roster with the grid key, for workers that do not know its own key.
 impl Statement for Roster {
     const DOMAIN: &'static str = "assay roster";
-}
-
-/// A [`Roster`] as release 0.3.0 reads it. Its workers must find the grid to be told that they are too old, so this never changes.
-#[derive(Clone, Debug, Serialize)]
-pub struct OldRoster {
-    grid_key: NodeId,
-    permanent_address: Option<String>,
-    coordinators: Vec<Member>,
-    notaries: Vec<Member>,
-    changes: (u64, Vec<NodeId>, u8, KeyChain, Vec<RetiredKey>),
-}
-
-impl Statement for OldRoster {
-    const DOMAIN: &'static str = Roster::DOMAIN;
-}
-
-impl From<Roster> for OldRoster {
-    fn from(Roster { grid_key, permanent_address, coordinators, notaries, changes }: Roster) -> Self {
-        let RosterChanges { revision, draining, tally_generation, key_changes, retired_keys, .. } = changes;
-        let changes = (revision, draining, tally_generation, key_changes, retired_keys);
-        Self { grid_key, permanent_address, coordinators, notaries, changes }
-    }
 }
 
 impl Roster {

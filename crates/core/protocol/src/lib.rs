@@ -37,7 +37,7 @@ pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
 };
 pub use backup::{BackupContents, Need};
-pub use changes::{KeyChain, KeyChange, OldRoster, RetiredKey, Revocation, RosterChanges};
+pub use changes::{KeyChain, KeyChange, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
 pub use grid::{
@@ -78,6 +78,4 @@ pub mod coordinator_path {
     pub const BACKUP_CONTENTS: &str = "/backup-contents";
     /// Takes nothing, and returns the [`Roster`](crate::Roster), signed with the grid key. Any key may call it.
     pub const ROSTER: &str = "/roster-2";
-    /// The same with an [`OldRoster`](crate::OldRoster).
-    pub const OLD_ROSTER: &str = "/roster";
 }

@@ -301,15 +301,8 @@ pub const KEY_OF_ANOTHER_ACCOUNT: &str =
     "this worker's key belongs to another account than its new invitation, so it needs a new key";
 
 /// The text of [`ToRunner::Refused`] that ends a worker's session when a newer one has its key. It alone is not final: the
-/// worker joins again, unless that keeps happening. It is sent only to a build that [knows that](Build::outlives_displacement).
+/// worker joins again, unless that keeps happening.
 pub const KEY_IN_USE: &str = "another PC is using this worker's key, as happens when its folder is copied";
-
-impl Build {
-    /// Whether it knows [`KEY_IN_USE`], which came with format 7. An earlier one would stop.
-    pub fn outlives_displacement(&self) -> bool {
-        self.formats.newest >= 7
-    }
-}
 
 /// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.
 pub const UPLINK_TIMING: Duration = Duration::from_secs(2);

@@ -57,7 +57,13 @@ pub fn is_of_release_0_3(stamp: Option<&[u8]>) -> bool {
 
 /// Whether this is the stamp of a format that this release migrates as it opens it.
 pub fn is_of_earlier_release(stamp: Option<&[u8]>) -> bool {
-    (FORMATS.oldest..OLDEST_WRITTEN_FORMAT).any(|format| stamp == Some(encode(format).as_bytes()))
+    format_of(stamp).is_some_and(|format| format < OLDEST_WRITTEN_FORMAT)
+}
+
+/// The format that a whole stamp names, if this release reads it.
+pub fn format_of(stamp: Option<&[u8]>) -> Option<u32> {
+    let names = |&format: &u32| [encode, line].iter().any(|it| stamp == Some(it(format).as_bytes()));
+    (FORMATS.oldest..=FORMATS.newest).find(names)
 }
 
 /// The format of some stored data, given its stamp if it has one.
@@ -72,13 +78,7 @@ pub fn check(stamp: Option<&[u8]>, holds_data: bool) -> Result<Option<u32>, Unsu
     match decode(stamp) {
         Some(format) if format > FORMATS.newest => Err(Unsupported::TooNew(format)),
         Some(format) if format < FORMATS.oldest => Err(Unsupported::TooOld(format)),
-        Some(format)
-            if format >= OLDEST_WRITTEN_FORMAT
-                && [encode, line].iter().any(|it| stamp == it(format).as_bytes()) =>
-        {
-            Ok(Some(format))
-        }
-        _ => Ok(None),
+        _ => Ok(format_of(Some(stamp)).filter(|&format| format >= OLDEST_WRITTEN_FORMAT)),
     }
 }
 
@@ -133,7 +133,8 @@ mod tests {
     #[test]
     fn stamps_with_one_newline_are_believed() {
         let stamped = |format: u32| check(Some(format!("assay format {format}\n").as_bytes()), true);
-        assert_eq!([2, 3, 4].map(stamped), [Ok(None), Ok(None), Ok(Some(4))]);
+        assert_eq!([2, 4, 7].map(stamped), [Ok(None), Ok(None), Ok(Some(7))]);
+        assert!(is_of_earlier_release(Some(b"assay format 4\n")));
         for format in FORMATS.newest + 1..2000 {
             assert_eq!(stamped(format), Err(Unsupported::TooNew(format)));
         }

@@ -1,7 +1,7 @@
 //! Which releases can work together.
 //!
-//! A grid is upgraded one machine at a time, and volunteers upgrade when they please, so nodes of different releases
-//! must mix. What decides is never the release's name, but three kinds of version that each [`Build`] declares:
+//! A grid is upgraded one machine at a time, and volunteers upgrade when they please, so nodes of this release and of the
+//! previous one must mix. What decides is never the release's name, but three kinds of version that each [`Build`] declares:
 //!
 //! | Version | Covers | The one in use is |
 //! |---|---|---|
@@ -23,15 +23,15 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// The versions of the session protocol that this release speaks.
 pub const PROTOCOLS: Versions = Versions { newest: 8, oldest: 8 };
 
-/// The first release that spoke the oldest of [`PROTOCOLS`].
-pub const OLDEST_SUPPORTED_RELEASE: &str = "0.5.0";
+/// The first release that had [`OLDEST_WRITTEN_FORMAT`]. Nodes from before it are told to upgrade.
+pub const OLDEST_SUPPORTED_RELEASE: &str = "0.8.0";
 
-/// The versions of the grid's format that this release can read and write.
+/// The versions of the grid's format that this release can read.
 pub const FORMATS: Versions = Versions { newest: 8, oldest: 2 };
 
 /// The oldest format in which this release runs a grid. A disk of an earlier one is read, and is migrated before anything is
 /// added to it.
-pub const OLDEST_WRITTEN_FORMAT: u32 = 4;
+pub const OLDEST_WRITTEN_FORMAT: u32 = 7;
 
 /// A range of version numbers, including both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +88,7 @@ impl fmt::Display for ProgramVersion {
 pub struct Build {
     /// The session protocols that it speaks.
     pub protocols: Versions,
-    /// The formats of the grid that it can read and write.
+    /// The formats in which it runs a grid.
     pub formats: Versions,
     /// Such as `0.3.0`. It is for people, and decides nothing.
     pub release: String,
@@ -107,7 +107,7 @@ impl Build {
         let program = |(name, version): (&str, u32)| ProgramVersion { name: name.to_owned(), version };
         Self {
             protocols: PROTOCOLS,
-            formats: FORMATS,
+            formats: Versions { oldest: OLDEST_WRITTEN_FORMAT, ..FORMATS },
             release: RELEASE.to_owned(),
             platform: format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH),
             programs: programs.into_iter().map(program).collect(),
@@ -154,15 +154,14 @@ pub enum Incompatible {
 }
 
 impl Incompatible {
-    /// The protocol in which this release talks to a runner that speaks `theirs`, or why there is none.
-    pub fn negotiate(theirs: Versions) -> Result<u32, Self> {
-        PROTOCOLS.newest_in_common(theirs).ok_or_else(|| {
-            let grid_release = RELEASE.to_owned();
-            match theirs.newest < PROTOCOLS.oldest {
-                true => Self::TooOld { oldest_release: OLDEST_SUPPORTED_RELEASE.to_owned(), grid_release },
-                false => Self::TooNew { grid_release },
-            }
-        })
+    /// The protocol in which this release talks to a runner of this build, or why there is none.
+    pub fn negotiate(theirs: &Build) -> Result<u32, Self> {
+        let grid_release = RELEASE.to_owned();
+        // Releases that are no longer supported may speak the same protocol.
+        if theirs.protocols.newest < PROTOCOLS.oldest || theirs.formats.newest < OLDEST_WRITTEN_FORMAT {
+            return Err(Self::TooOld { oldest_release: OLDEST_SUPPORTED_RELEASE.to_owned(), grid_release });
+        }
+        PROTOCOLS.newest_in_common(theirs.protocols).ok_or(Self::TooNew { grid_release })
     }
 }
 
@@ -173,11 +172,22 @@ mod tests {
     #[test]
     fn a_session_takes_the_newest_protocol_that_both_ends_speak() {
         let Versions { newest, oldest } = PROTOCOLS;
-        let negotiate = |oldest, newest| Incompatible::negotiate(Versions { newest, oldest });
+        let negotiate = |oldest, newest| {
+            Incompatible::negotiate(&Build { protocols: Versions { newest, oldest }, ..Build::current([]) })
+        };
         assert_eq!(negotiate(oldest, newest + 1), Ok(newest));
         assert_eq!(negotiate(oldest - 1, oldest), Ok(oldest));
         assert!(matches!(negotiate(oldest - 2, oldest - 1), Err(Incompatible::TooOld { .. })));
         assert!(matches!(negotiate(newest + 1, newest + 2), Err(Incompatible::TooNew { .. })));
+    }
+
+    #[test]
+    fn a_runner_is_too_old_if_it_lacks_the_oldest_format_that_a_grid_runs() {
+        let negotiate = |newest| {
+            Incompatible::negotiate(&Build { formats: Versions { newest, oldest: 2 }, ..Build::current([]) })
+        };
+        assert!(negotiate(OLDEST_WRITTEN_FORMAT).is_ok());
+        assert!(matches!(negotiate(OLDEST_WRITTEN_FORMAT - 1), Err(Incompatible::TooOld { .. })));
     }
 
     #[test]

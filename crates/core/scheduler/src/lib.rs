@@ -136,7 +136,6 @@ impl Scheduler {
     /// Decides what to do about all that has happened. Call it after each batch of events, and on a short tick.
     pub fn step(&mut self, ledger: &Ledger, now: Duration) -> Vec<Effect> {
         self.state.now = now;
-        self.state.format = ledger.format();
         self.state.quarantine.look_at(None);
         step::early::follow_inputs(&mut self.state, ledger);
         events::read_pages(&mut self.state, ledger);

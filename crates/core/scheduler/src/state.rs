@@ -73,8 +73,6 @@ pub(crate) struct State {
     /// The date, and the value of `now` at which it was read.
     pub known_date: (UnixTime, Duration),
     pub heartbeat: Duration,
-    /// The ledger's format, as of the last step.
-    pub format: u32,
     /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
     /// How many notaries the grid has, here or not. Zero if that was not said.
@@ -131,7 +129,6 @@ impl State {
             now: Duration::ZERO,
             known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
-            format: ledger.format(),
             notary_failures_max: NOTARY_FAILURES_MAX,
             notaries_listed: 0,
             takeover: Takeover::new(ledger, &start.predecessors),

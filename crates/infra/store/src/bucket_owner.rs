@@ -39,8 +39,10 @@ impl Store {
         if names.iter().any(|name| name.location == ours) {
             return Ok(());
         }
-        let format =
-            stamp::check(self.volume.read_stamp().await?.as_deref(), false)?.unwrap_or(OLDEST_WRITTEN_FORMAT);
+        let found = self.volume.read_stamp().await?;
+        let format = stamp::check(found.as_deref(), false)?
+            .or(stamp::format_of(found.as_deref()))
+            .unwrap_or(OLDEST_WRITTEN_FORMAT);
         if !names.is_empty() || first_format > Some(format) && !self.volume.jobs().await?.is_empty() {
             return Err(OpenError::OtherGrid(ours.to_string()));
         }

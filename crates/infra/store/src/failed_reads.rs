@@ -58,8 +58,7 @@ impl Store {
     }
 
     async fn failed_reads_everywhere(&self, jobs: &[JobId]) -> Result<Vec<Vec<Option<u64>>>, Error> {
-        let asked = self.peers.iter().filter(|_| self.format() >= 7);
-        let mut counts = try_join_all(asked.map(|peer| peer.failed_reads(jobs))).await?;
+        let mut counts = try_join_all(self.peers.iter().map(|peer| peer.failed_reads(jobs))).await?;
         counts.push(self.own_failed_reads(jobs).await?);
         Ok(counts)
     }

@@ -34,8 +34,8 @@ impl Store {
         let found = self.volume.read_stamp().await?;
         match stamp::check(found.as_deref(), holds_data)? {
             Some(format) => self.format.store(format, Relaxed),
-            // No copy of a host undoes a write to the bucket. So the way back stays open until the ledger is migrated too.
-            None if stamp::is_of_earlier_release(found.as_deref()) && !self.volume.is_on_disk() => {
+            // The way back stays open until the ledger is migrated too.
+            None if stamp::is_of_earlier_release(found.as_deref()) => {
                 self.format.store(OLDEST_WRITTEN_FORMAT, Relaxed)
             }
             None => self.write_stamp(OLDEST_WRITTEN_FORMAT).await?,
@@ -51,7 +51,7 @@ impl Store {
     /// Migrates up to the grid's `active` format, while the store stays in use. It also replaces a stamp that has gone,
     /// as when the disk is emptied under a running notary.
     pub async fn migrate(&self, active: u32) -> Result<(), Error> {
-        for format in self.format() + 1..=active {
+        for format in self.format().max(OLDEST_WRITTEN_FORMAT) + 1..=active {
             self.migrate_one_step(format).await?;
             self.write_stamp(format).await?;
             tracing::info!(format, "the store has been migrated");
@@ -72,8 +72,8 @@ impl Store {
     /// Each step must be safe to interrupt and to repeat, and reads must work at any point of it.
     async fn migrate_one_step(&self, format: u32) -> Result<(), Error> {
         match format {
-            // These changed none of the store's files.
-            5..=8 => Ok(()),
+            // It changed none of the store's files.
+            8 => Ok(()),
             _ => Err(Error::Unavailable(format!("this release has no migration to format {format}"))),
         }
     }

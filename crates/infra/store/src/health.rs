@@ -164,7 +164,7 @@ impl Store {
                 > Some(bytes.saturating_add(WRITE_SLACK_BYTES))
         };
         match share {
-            ShareState::Full if self.format() >= 7 && refused.is_some_and(would_fit) => ShareState::Refusing,
+            ShareState::Full if refused.is_some_and(would_fit) => ShareState::Refusing,
             _ => share,
         }
     }

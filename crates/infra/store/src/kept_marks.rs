@@ -48,8 +48,7 @@ impl Store {
         }
         let is_one_deleted = match ledger.fate(job).await? {
             Fate::Deleted => return Ok(false),
-            // Earlier formats say the same of a dataset that was deleted as of one that they never had.
-            fate => needed == Needed::Nothing && (fate == Fate::InputDeleted || self.format() < 6),
+            fate => needed == Needed::Nothing && fate == Fate::InputDeleted,
         };
         Ok(others.len() > usize::from(is_one_deleted))
     }

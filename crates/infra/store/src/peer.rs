@@ -22,7 +22,7 @@ use assay_liveness::LEASE;
 use assay_protocol::Peer;
 use axum::{
     body::Body,
-    http::{Method, Request, StatusCode, header::CONTENT_LENGTH},
+    http::{Method, Request, header::CONTENT_LENGTH},
 };
 use futures::TryStreamExt;
 use tokio::{
@@ -228,14 +228,9 @@ impl PeerStore {
 
     /// Its [digest](crate::departures::Departures::digest) of these jobs' departures.
     pub async fn departures(&self, jobs: &[JobId]) -> Result<Option<u64>, Error> {
-        match self
+        Ok(self
             .wait(self.client().call(&self.peer, DEPARTURES, &jobs, PONG_BYTES_MAX), &Notify::new())
-            .await
-        {
-            // Releases before 0.7.0 keep no count, and give up no input.
-            Err(assay_https::Error::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(Some(0)),
-            answer => Ok(answer?),
-        }
+            .await?)
     }
 
     /// Its copies. It also says which of the `others` it has written off.

@@ -144,7 +144,7 @@ fn the_datasets_chains_and_uploads_of_each_release_are_whole_on_its_disks_and_in
     Ok(())
 }
 
-/// It does all of that twice: in the format that was recorded, and then in the newest.
+/// It does all of that twice: in the format that the first start leaves, and then in the newest.
 fn read_datasets_and_close_uploads(grid: &mut Grid) -> Result<()> {
     let datasets: Vec<Dataset> = serde_json::from_str(&grid.read("datasets.json")?)?;
     assert_eq!((grid.json::<Vec<Dataset>>("dataset list")?, datasets.len()), (datasets.clone(), 3));
@@ -200,19 +200,22 @@ fn no_dataset_of_0_5_0_is_counted_without_a_word_of_how_that_release_read_it() -
     Ok(())
 }
 
+/// Formats before 6 counted neither pardons nor publications, and now never run.
 #[test]
-fn a_sample_keeps_the_key_of_0_5_0_until_the_next_format_is_active() -> Result<()> {
+fn what_was_last_ordered_outlasts_the_restore_of_a_backup_of_0_6_0() -> Result<()> {
     let mut grid = Grid::empty()?;
-    unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;
+    unpack(&Path::new(FIXTURES).join("0.6.0/datasets.tar.gz"), grid.dir.path())?;
     grid.start_trusted_nodes()?;
-    fs::write(grid.dir.path().join("sheet.csv"), "sample,file\nann,2.fq\n")?;
-    let printed = grid.run("job submit --samples sheet.csv")?;
-
-    let path = grid.dir.path().join("2.fq").canonicalize()?;
-    let files = vec![(path.display().to_string(), Some(path.metadata()?.len()))];
-    let request = (None::<String>, "ann", files, (31u32, 2u64), "[None, None, None]");
-    let key = assay_commitment::Hash::of_value("assay sample", &request);
-    assert_eq!(printed, format!("ann\t{}", grid.run(&format!("job submit --key {key} 2.fq"))?));
+    for orders in [&["suspend", "pardon"][..], &["suspend"]] {
+        for order in orders {
+            grid.run(&format!("account {order} volunteer"))?;
+        }
+        grid.nodes.clear();
+        grid.run("restore --whole-grid --coordinator coordinator.toml --notary notary.toml backup.tar")?;
+        grid.start_trusted_nodes()?;
+        let accounts: Vec<Value> = grid.json("account list")?;
+        assert_eq!(accounts[0]["suspended"], orders.len() == 1);
+    }
     Ok(())
 }
 
@@ -230,6 +233,10 @@ fn resume(archive: &Path) -> Result<()> {
     grid.run("reconfigure --dir founded")?;
 
     grid.start_trusted_nodes()?;
+    assert!(
+        grid.json::<assay_api::ClusterStatus>("cluster status")?.format
+            >= assay_protocol::OLDEST_WRITTEN_FORMAT
+    );
     grid.run("job fetch first --out again")?;
     assert_eq!(grid.read("again/receipt.json")?, grid.read("result/receipt.json")?);
     for (query, then) in QUERIES.iter().zip(grid.read("replies.jsonl")?.lines()) {

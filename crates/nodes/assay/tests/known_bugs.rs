@@ -302,29 +302,3 @@ fn a_dataset_does_not_expire_while_its_job_waits_for_room() {
 fn a_host_with_a_new_disk_serves_nothing_that_was_barred_before_a_restore() {
     play("new-disk-serves-before-recall", None);
 }
-
-#[test]
-fn a_host_with_a_new_disk_serves_nothing_barred_after_the_restore_of_a_backup_of_0_7_0() {
-    let scripts = ["new-disk-serves-before-recall --earlier-format", "restored-grid-upgrades-host-by-host"];
-    scripts.into_iter().filter(|it| script::has_release("0.7.0", it)).for_each(|it| play(it, None));
-}
-
-#[test]
-fn restores_and_installs_undo_nothing_across_the_upgrade_from_0_6_0() {
-    let scripts = [
-        "unpublished-before-activate-returns",
-        "unpublished-before-activate-returns --by-earlier-release",
-        "activate-hides-published-result",
-        "authority-replaced-by-older-release-returns",
-        "upgraded-host-has-no-spare",
-    ];
-    scripts.into_iter().filter(|it| script::has_release("0.6.0", it)).for_each(|it| play(it, None));
-}
-
-#[test]
-fn a_whole_restore_of_the_files_of_0_3_0_goes_back_to_those_of_a_replacement_that_is_first() {
-    let script = "earlier-file-wins-beside-replacement";
-    if script::has_release("0.3.0", script) {
-        play(script, None);
-    }
-}

@@ -411,21 +411,12 @@ fn no_worker_command_touches_a_folder_that_holds_other_files() {
 
 #[test]
 fn a_volunteers_choice_to_hide_their_address_is_remembered() {
-    expect_hidden_after_a_start_with(None);
-}
-
-#[test]
-fn the_choice_to_hide_outlasts_an_update_from_0_3_0() {
-    expect_hidden_after_a_start_with(Some(("ASSAY_WORKER_RESTARTED", "1")));
-}
-
-fn expect_hidden_after_a_start_with(variable: Option<(&str, &str)>) {
     let shell = Shell::new();
     // It has no invitation, so it saves its settings and waits for one.
     let mut run = Command::new(env!("CARGO_BIN_EXE_assay"));
     run.args("worker run --dir pc --relay-only --keep-running --no-page".split(' '))
         .current_dir(shell.path());
-    let mut worker = run.envs(variable).stderr(std::process::Stdio::null()).spawn().unwrap();
+    let mut worker = run.stderr(std::process::Stdio::null()).spawn().unwrap();
     while !shell.path().join("pc/settings.toml").exists() {
         assert!(worker.try_wait().unwrap().is_none());
         std::thread::sleep(std::time::Duration::from_millis(20));

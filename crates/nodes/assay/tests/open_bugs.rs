@@ -42,21 +42,9 @@ fn expect_failure(name: &str, symptom: &str) {
     say(&format!("{outcome} {name}: {verdict}"));
 }
 
-/// For a script that upgrades a grid of this release.
-fn expect_failure_after(release: &str, name: &str, symptom: &str) {
-    if script::has_release(release, name) {
-        expect_failure(name, symptom);
-    }
-}
-
 /// Not `eprintln!`, whose output the test harness hides when a test passes.
 fn say(line: &str) {
     io::stderr().write_all(format!("{line}\n").as_bytes()).unwrap();
-}
-
-#[test]
-fn upgraded_job_fails_for_filled_disk() {
-    expect_failure_after("0.4.0", "upgraded-job-fails-for-filled-disk", "filled the disk");
 }
 
 #[test]

@@ -33,7 +33,6 @@ const PAGE_OUTPUTS_MAX: usize = 16_384;
 
 pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
-    let old_roster = shared.config.grid_key.sign(assay_protocol::OldRoster::from(roster.body.clone()));
     let input_questions = input_question_routes(shared.clone());
     let backups = crate::backup::contents::routes(shared.clone());
     let respond = async move |caller: Caller, headers: HeaderMap, Postcard(ask)| {
@@ -55,10 +54,6 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
         .merge(input_questions)
         .merge(backups)
         .route(coordinator_path::ROSTER, post(async move || ([(CONNECTION, "close")], Postcard(roster))))
-        .route(
-            coordinator_path::OLD_ROSTER,
-            post(async move || ([(CONNECTION, "close")], Postcard(old_roster))),
-        )
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +79,11 @@ async fn answer(
 ) -> Result<Reply, Unavailable> {
     shared.metrics.asks.inc();
     let replica = &shared.replica;
+    if !crate::folder_format::is_migrated(shared)
+        && replica.read(|ledger| ledger.overdue_migration()).await?.is_some()
+    {
+        return Err(Unavailable::CatchingUp);
+    }
     Ok(match (requester, ask) {
         (Requester::Notary(_), Ask::Job(job)) => {
             Reply::Job(replica.read(|ledger| ledger.storage_state(job)).await?)

@@ -3,7 +3,7 @@
 //! Each coordinator keeps a list of the revoked tokens and invitations, and of the suspended accounts, beside its ledger. No backup
 //! has that list. A restore of the whole grid leaves it in the folder, under another name, and the coordinator logs it all again before
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
-//! From format 6 on it has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
+//! It has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
 //!
 //! No backup knows what was unpublished after it. So after a whole restore a result stays public only if some list vouches for that.
 
@@ -61,7 +61,7 @@ struct List {
     /// The latest of each. JSON has no map with such keys.
     #[serde(default)]
     standings: BTreeSet<(Barrable, Standing)>,
-    /// Those of accounts, while the ledger is of a format that counts no pardons. They could pass for later than one.
+    /// Those of accounts that release 0.8.0 set aside, while its ledger was of a format that counts no pardons.
     #[serde(default)]
     dormant: BTreeSet<(Barrable, Standing)>,
     /// Whether a restore has left it, or any list that it includes, and the ledger has yet to be held against that.
@@ -90,14 +90,11 @@ impl List {
     fn updated_by(&self, ledger: &Ledger) -> Self {
         let mut kept = self.clone();
         kept.accounts.retain(|name| ledger.members().find(name).is_none());
-        if ledger.format() < 6 {
-            kept.dormant.extend(kept.standings.extract_if(.., |(it, _)| matches!(it, Barrable::Account(_))));
-        } else {
-            // They may raise the count of a suspension that the ledger has, and must neither begin nor end one.
-            let suspended = |it: &Barrable| matches!(it, Barrable::Account(name) if is_suspended(ledger, name) == Some(true));
-            let woken = kept.dormant.extract_if(.., |(it, _)| suspended(it));
-            kept.standings.extend(woken.map(|(it, standing)| (it, standing.barred())));
-        }
+        // These may update a suspended account's counter, but never suspend or pardon it.
+        let suspended =
+            |it: &Barrable| matches!(it, Barrable::Account(name) if is_suspended(ledger, name) == Some(true));
+        let woken = kept.dormant.extract_if(.., |(it, _)| suspended(it));
+        kept.standings.extend(woken.map(|(it, standing)| (it, standing.barred())));
         kept.union(Self::of(ledger))
     }
 
@@ -131,7 +128,7 @@ impl List {
         let accounts = self
             .accounts
             .iter()
-            .filter(|&name| ledger.format() < 6 || !counted.contains(&Barrable::Account(name.clone())))
+            .filter(|&name| !counted.contains(&Barrable::Account(name.clone())))
             .filter(|name| is_suspended(ledger, name) == Some(false));
         let revocations =
             tokens.copied().map(Admin::RevokeToken).chain(invitations.copied().map(Admin::RevokeInvitation));
@@ -214,17 +211,6 @@ impl Barred {
     fn may_be_restored(&self) -> bool {
         self.incarnation.get() != Some(&Incarnation::first())
     }
-
-    /// Fails if `ledger` would not count a publication, so that any coordinator's list could undo it later.
-    pub fn check_may_publish(&self, ledger: &Ledger) -> Result<(), Problem> {
-        if ledger.format() < 6 && self.may_be_restored() {
-            return Err(Cause::Conflict.because(
-                "this grid has been restored, and its format is too old to tell a new publication from one that was withdrawn. \
-                 Run `assay cluster activate`, and then publish",
-            ));
-        }
-        Ok(())
-    }
 }
 
 /// Logs the lists from before a restore, and then keeps the list on the disk current. It never returns.
@@ -271,7 +257,7 @@ async fn log(shared: &Shared, list: &List) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A ledger can also go back with no restore, and one of an earlier format takes no recall until it has been migrated.
+/// A ledger can also go back with no restore.
 async fn recall(shared: &Shared) -> anyhow::Result<()> {
     let list = shared.barred.current.lock().await.list.clone();
     if shared.replica.peek(|ledger| list.recalls_for(ledger)).is_empty() {

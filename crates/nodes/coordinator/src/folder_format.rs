@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use assay_commitment::NodeId;
 use assay_ledger::{Command, Format, Ledger};
-use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
+use assay_protocol::{OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, stamp};
 
 use crate::{Config, params::LEDGER_POLL, shared::Shared};
 
@@ -40,6 +40,31 @@ pub(crate) fn check(config: &Config) -> anyhow::Result<u32> {
         }
     };
     checked().with_context(|| format!("cannot use {}", dir.display()))
+}
+
+/// The first start on an old folder migrates the ledger, which would stop every coordinator that cannot follow.
+pub(crate) async fn check_others_can_follow(config: &Config) -> anyhow::Result<()> {
+    if read(&config.dir, stamp::FILE_NAME).is_ok_and(|found| stamp::is_of_earlier_release(found.as_deref())) {
+        let old = crate::barred::peers::of_earlier_releases(config).await;
+        ensure!(
+            old.is_empty(),
+            "a release from before {OLDEST_SUPPORTED_RELEASE} still runs on {}, and does not mix with this one. Stop every host, \
+             and then upgrade them all. This coordinator has changed nothing",
+            old.join(" and ")
+        );
+    }
+    Ok(())
+}
+
+/// Whether this replica has left the formats that are only replayed. Until then, no runner is served.
+pub(crate) fn is_migrated(shared: &Shared) -> bool {
+    shared.replica.peek(|ledger| ledger.overdue_migration().is_none())
+}
+
+/// Runs a part of the coordinator that must never meet a format that is only replayed.
+pub(crate) async fn once_migrated(shared: Arc<Shared>, part: impl Future<Output = ()>) {
+    shared.replica.until(|ledger| ledger.overdue_migration().is_none()).await;
+    part.await
 }
 
 /// Says whose ledger a new folder has, and in which format.
@@ -109,7 +134,7 @@ pub(crate) fn due_migration(config: &Config, ledger: &Ledger) -> Option<Command>
     first.map(Command::Activate).or_else(|| ledger.overdue_migration())
 }
 
-/// Any command would migrate a ledger of format 2. An idle grid should not have to wait for one.
+/// Any command would migrate an old ledger. An idle grid should not have to wait for one.
 async fn migrate_old_ledger(shared: &Shared) {
     loop {
         match shared.replica.read(|ledger| due_migration(&shared.config, ledger)).await {

@@ -95,6 +95,7 @@ impl Coordinator {
     /// Returns once it listens. It serves nobody until it has caught up with the others.
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
+        folder_format::check_others_can_follow(&config).await?;
         let stamped = folder_format::check(&config)?;
         backup::check_is_no_backup(&config.dir)?;
         assay_raft::set_aside_if_unreadable(&config.dir, config.raft_members().collect(), &config.key)
@@ -145,12 +146,15 @@ impl Coordinator {
         let threads = ports.serve(&shared, routers, &mut parts)?;
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
-        parts.spawn(backup::take_part(shared.clone()));
-        parts.spawn(barred::keep_current(shared.clone()));
+        parts.spawn(folder_format::once_migrated(shared.clone(), backup::take_part(shared.clone())));
+        parts.spawn(folder_format::once_migrated(shared.clone(), barred::keep_current(shared.clone())));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(http::record_timelines(shared.clone()));
-        parts.spawn(rotation::record(shared.clone()));
-        parts.spawn(leader::run(shared.clone(), links, inbox.clone()));
+        parts.spawn(folder_format::once_migrated(shared.clone(), rotation::record(shared.clone())));
+        parts.spawn(folder_format::once_migrated(
+            shared.clone(),
+            leader::run(shared.clone(), links, inbox.clone()),
+        ));
         parts.spawn(gateway.follow(inbox));
         Ok(Self { shared, parts, _threads: threads })
     }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Mutex, time::Instant};
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{Fate, Trouble};
+use assay_protocol::Trouble;
 
 use crate::params::ALERT_LIFETIME;
 
@@ -53,10 +53,7 @@ impl NotaryAlerts {
 
     /// Whether a part is lost of the input that was uploaded for this job, or of one that it includes.
     pub fn has_lost_input(&self, ledger: &Ledger, job: JobId) -> bool {
-        // An alert of format 4 does not say what is lost. Where there is no result, it can only be the input.
-        let has_only_input = |id| ledger.format() < 5 && !matches!(ledger.fate(id), Fate::Finalized(_));
-        let is_lost =
-            |&id: &JobId| is_in(&self.lost_input, id) || is_in(&self.lost, id) && has_only_input(id);
+        let is_lost = |&id: &JobId| is_in(&self.lost_input, id);
         ledger.closed_input(job).is_some_and(|input| input.includes.iter().chain([&job]).any(is_lost))
     }
 

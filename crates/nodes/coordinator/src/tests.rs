@@ -393,7 +393,6 @@ async fn after_a_restore_a_coordinator_with_no_list_logs_a_slower_ones_and_waits
         grid.node(1).config.dir.clone(),
         serde_json::json!({"tokens": [], "invitations": [invitation], "accounts": []}).to_string(),
     );
-    grid.commit(Command::Activate(assay_ledger::Format::V7)).await;
     grid.restart(|dir| {
         assay_https::OwnIncarnation::write(dir, &"second".parse().unwrap()).unwrap();
         if dir == with_list {
@@ -435,4 +434,29 @@ async fn the_status_of_a_job_that_the_scheduler_has_set_aside_says_so() {
         let warnings = crate::http::report::activity(&job, shared, &view).warnings();
         assert_eq!(warnings.concat().contains("set aside"), is_set_aside);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_folder_is_left_alone_while_a_coordinator_from_before_0_8_0_runs() {
+    use assay_https::{NodeRoutes, Server};
+    use assay_protocol::stamp;
+
+    let mut grid = Grid::start().await;
+    let [ours, theirs] = [0, 1].map(|member_id| grid.node(member_id).config.clone());
+    grid.take(0).shutdown().await;
+    let file = ours.dir.join(stamp::FILE_NAME);
+    std::fs::write(&file, stamp::encode(6)).unwrap();
+    crate::folder_format::check_others_can_follow(&ours).await.unwrap();
+
+    // Such a release has no route for the list of those who are barred.
+    grid.take(1).shutdown().await;
+    let address = theirs.raft_members().nth(1).unwrap().peer.addresses[0];
+    let old = Server::bind(address, None).await.unwrap();
+    tokio::spawn(
+        old.with_nodes(NodeRoutes::new(theirs.key.clone(), axum::Router::new())).serve(axum::Router::new()),
+    );
+    let started = crate::Coordinator::start(ours, std::sync::Arc::new(harness::NoPrograms)).await;
+    let why = started.err().unwrap().to_string();
+    assert!(why.contains(&format!("still runs on {},", theirs.member().name)), "{why}");
+    assert_eq!(std::fs::read_to_string(file).unwrap(), stamp::encode(6));
 }

@@ -50,12 +50,9 @@ impl Notary {
         Health { not_ready, store, revision: self.revision, revision_id: self.revision_id }
     }
 
-    /// The alerts for what has no copy left. A coordinator of format 4 cannot be told that a loss is only of input.
+    /// The alerts for what has no copy left.
     fn losses(&self) -> Vec<Trouble> {
-        let ShareHealth { lost, mut lost_input, lost_while_running, .. } = self.share_health();
-        if self.store.format() < 5 {
-            lost_input.clear();
-        }
+        let ShareHealth { lost, lost_input, lost_while_running, .. } = self.share_health();
         let not_only_input = lost.keys().filter(|job| lost_input.get(job) != lost.get(job));
         let (running, ended) = not_only_input.partition(|job| lost_while_running.contains(job));
         let alerts = |jobs: Vec<_>, alert: fn(Vec<_>) -> Trouble| {

@@ -118,7 +118,7 @@ impl NotaryNode {
                 kept.keep_measuring(dir),
                 kept.keep_marking(refilling),
                 kept.revoked_tokens.follow(&kept.asker),
-                barred.follow(&kept.asker, &kept.store),
+                barred.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()
             );

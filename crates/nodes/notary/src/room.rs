@@ -67,7 +67,7 @@ impl Notary {
         let (mut disk_bytes, mut excesses) = (None, Excesses::default());
         let mut took_before = Duration::ZERO;
         // The round of garbage collection from which to try again, until every stored part has been charged.
-        let (mut charge_from, mut format) = (Some(0), self.store.format());
+        let mut charge_from = Some(0);
         let mut refusals = Refusals::of(&self.store);
         loop {
             let (suspicion, began) = (refusals.take_ripe(&self.store), Instant::now());
@@ -87,8 +87,7 @@ impl Notary {
             }
             if disk.is_some() && self.is_measured.load(Relaxed) {
                 let round = self.store.collections();
-                let is_migrated = std::mem::replace(&mut format, self.store.format()) != format;
-                if is_migrated || charge_from.is_some_and(|from| round >= from) {
+                if charge_from.is_some_and(|from| round >= from) {
                     charge_from = (!self.charge_stored_parts().await).then_some(round + 1);
                 }
                 self.find_excesses(&mut excesses, &folders).await;
@@ -105,14 +104,14 @@ impl Notary {
             (self.store.all_copies(), self.store.written_off().choose(&mut rand::rng()));
         let empty_bytes = self.store.disk_reserve().and_then(|disk| disk.usable_bytes().ok());
         let ask = match disk_bytes.zip(empty_bytes) {
-            Some((disk_bytes, empty_bytes)) if self.store.format() >= 6 => Ask::MeasuredAt {
+            Some((disk_bytes, empty_bytes)) => Ask::MeasuredAt {
                 disk_bytes,
                 copies,
                 written_off,
                 site: self.store.first_of_site(),
                 empty_bytes,
             },
-            _ => Ask::Measured { disk_bytes, copies, written_off },
+            None => Ask::Measured { disk_bytes, copies, written_off },
         };
         self.store.withdrawal() == Some(Withdrawal::StoreLeft) || self.asker.ask(&ask).await.is_ok()
     }

@@ -55,7 +55,7 @@ impl Excesses {
 impl Notary {
     /// Once in each round of garbage collection, compares the sizes of the jobs' `folders` with grants that are newer than those.
     pub async fn find_excesses(&self, excesses: &mut Excesses, folders: &BTreeMap<JobId, u64>) {
-        if self.store.format() < 6 || self.store.collections() == excesses.round {
+        if self.store.collections() == excesses.round {
             return;
         }
         if let Ok(Reply::Grants(grants)) = self.asker.ask(&Ask::Grants).await {
@@ -81,7 +81,7 @@ impl Notary {
             return Ok(());
         }
         let upload = self.open_upload(job).await?;
-        if !files.is_empty() && self.store.format() >= 6 {
+        if !files.is_empty() {
             let bytes = files.iter().map(|file| in_whole_blocks(file.bytes, 1)).sum();
             self.ask_for_room(Ask::FoundOutputs { upload: job, bytes }).await?;
         }

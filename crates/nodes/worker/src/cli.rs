@@ -319,13 +319,7 @@ impl RunArgs {
     }
 
     fn changes(&self) -> Changes {
-        if !restart::has_happened() {
-            return self.changes;
-        }
-        Changes {
-            relay_only: self.changes.relay_only.filter(|_| restart::was_from_0_3_0()),
-            ..Changes::default()
-        }
+        if restart::has_happened() { Changes::default() } else { self.changes }
     }
 
     fn settings(&self) -> anyhow::Result<Settings> {

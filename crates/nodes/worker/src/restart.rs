@@ -16,11 +16,6 @@ pub fn has_happened() -> bool {
     env::var_os(RESTARTED).is_some()
 }
 
-/// Whether the process before this one was of release 0.3.0, which did not save `--relay-only`.
-pub fn was_from_0_3_0() -> bool {
-    env::var_os(RESTARTED).is_some_and(|mark| mark == "1")
-}
-
 /// Keeps the process id, so a terminal or a service manager notices nothing.
 #[cfg(unix)]
 fn replace_with(successor: &mut Command) -> io::Error {

@@ -6,7 +6,7 @@ use std::{fs, path::Path, process, sync::LazyLock};
 
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{AccountRequest, Action, Admin, Command, Format, Ledger, SignUp, Snapshot};
-use assay_protocol::{FORMATS, OLDEST_WRITTEN_FORMAT};
+use assay_protocol::FORMATS;
 
 use crate::{
     FuzzTarget, TempFolder,
@@ -57,7 +57,7 @@ fn run(input: &[u8]) -> bool {
     let (&start, commands) = input.split_first().unwrap_or((&0, &[]));
     let (mut ledger, mut ending) = (STARTS[usize::from(start) % STARTS.len()].clone(), None);
     for command in decode_each::<Command>(commands).filter(|command| tasks_of(command) <= TASKS_MAX) {
-        let migration = ledger.overdue_migration().filter(|_| is_new_in_format_4(&command));
+        let migration = (ledger.format() < 4 && is_new_in_format_4(&command)).then(|| activate(4));
         for command in migration.into_iter().chain([command]) {
             ledger.apply(command, &mut Vec::new());
             ledger.assert_invariants();
@@ -67,7 +67,7 @@ fn run(input: &[u8]) -> bool {
             ending.clone_from(&job.ending);
         }
     }
-    for format in OLDEST_WRITTEN_FORMAT..=FORMATS.newest {
+    for format in 4..=FORMATS.newest {
         ledger.apply(activate(format), &mut Vec::new());
         let (room, snapshot) = (ledger.room(), encode(&Snapshot(ledger)));
         ledger = postcard::from_bytes::<Snapshot>(&snapshot).expect("a snapshot loads").0;

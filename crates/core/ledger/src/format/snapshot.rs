@@ -47,10 +47,8 @@ enum Versioned {
 impl Serialize for Snapshot {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.0.format() {
-            ..=4 => to.serialize_newtype_variant("Versioned", 2, "V4", &self.0),
-            5 => to.serialize_newtype_variant("Versioned", 3, "V5", &self.0),
-            6 => to.serialize_newtype_variant("Versioned", 4, "V6", &(&self.0, &self.0.added)),
-            7 => to.serialize_newtype_variant(
+            // A ledger names its own format, so one that is still being replayed fits this layout too.
+            ..=7 => to.serialize_newtype_variant(
                 "Versioned",
                 5,
                 "V7",

@@ -71,7 +71,7 @@ fn results_of_format_2_keep_their_time_of_expiry_and_its_uploads_get_a_week() {
     grid.run(1, 1000 * DAY);
     grid.open(2);
     grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
-    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.apply(Command::Activate(assay_ledger::Format::V4));
     let seconds = grid.ledger.retention().map(|period| period.seconds);
     assert_eq!(seconds, Some(30 * DAY));
     assert_eq!(grid.order(Action::SetRetention { seconds, delete_older: false }), Outcome::Done);
@@ -86,7 +86,7 @@ fn a_ledger_of_format_2_may_be_a_backup_so_nothing_expires_until_the_period_is_s
     let mut grid = Grid { ledger: Ledger::at_start_of_log(), ..Grid::new() };
     grid.run(1, 1000 * DAY);
     grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
-    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.apply(Command::Activate(assay_ledger::Format::V4));
     grid.let_pass(8 * DAY);
     assert!(grid.has_result(1));
 }

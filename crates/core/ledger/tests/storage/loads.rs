@@ -99,7 +99,7 @@ fn what_format_2_accepted_stays_and_counts_but_its_long_names_are_cut_once_the_d
     [1, 2].into_iter().for_each(|job| assert_eq!(grid.submit_files(job, 1, 1 << 20), Outcome::Done));
     grid.apply(cancel(1));
     [3, 5, 6, 7].into_iter().for_each(|job| assert_eq!(grid.open_for(OWNER, job, &[3_900_000]), Ok(())));
-    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.apply(Command::Activate(assay_ledger::Format::V4));
     grid.apply(cancel(2));
     assert!(grid.ledger.jobs().all(|job| job.inputs[0].name.len() == FILE_NAME_BYTES_MAX));
     assert!(matches!(grid.open_for(OWNER, 4, &[1]), Err(Refusal::SubmitterFull { .. })));

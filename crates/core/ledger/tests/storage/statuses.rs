@@ -6,7 +6,7 @@ use super::*;
 fn no_submitter_pushes_out_anothers_status_also_one_from_format_2() {
     let mut grid = Grid { ledger: Ledger::at_start_of_log(), ..Grid::new() };
     grid.cancel(1);
-    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.apply(Command::Activate(assay_ledger::Format::V4));
     grid.cancel(2);
     for job in (10..).take(STATUSES_KEPT_MAX + 5) {
         let upload = Upload { owner: "eve".into(), ..grid.upload(job, &job.to_string(), 0) };

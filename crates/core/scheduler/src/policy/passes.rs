@@ -36,7 +36,7 @@ pub(crate) fn suffices(state: &State, job: &Job, id: TaskId, kept: PieceRange) -
 /// not keep. A second call gives the job's plan back, if the pass is still the same.
 pub(crate) fn mix_into(state: &State, job: &Job, id: TaskId, plan: PlanId) -> PlanId {
     let pass = &state.stage(job.id, id.stage).pass;
-    if !pass.is_partial() || state.format < 7 {
+    if !pass.is_partial() {
         return plan;
     }
     let range = u64::from(pass.reducers.start) << 32 | u64::from(pass.reducers.end);

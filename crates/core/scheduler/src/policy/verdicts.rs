@@ -25,7 +25,7 @@ pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptK
 
 /// Whether such an attempt could do without its output.
 pub(crate) fn needs_only_root(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    kind == AttemptKind::Adjudicate && state.format >= 7 && TaskNeeds::of(state, job, id).is_verdict
+    kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, id).is_verdict
 }
 
 /// Whether the task's seal is to fetch what it reads, however long that is.

@@ -86,6 +86,7 @@ async fn a_failed_jobs_dataset_goes_when_it_is_deleted_and_not_when_its_upload_i
             finalize_keeping_input(&cluster, 2).await;
             assert!(has_all(&cluster, &[key]));
         } else {
+            cluster.world.is_input_deleted.store(true, Relaxed);
             collect(&cluster, Needed::Nothing).await;
             assert!(!cluster.dir(0).join(JOB.to_string()).exists());
         }
@@ -105,8 +106,6 @@ async fn a_dataset_stays_if_the_ledger_goes_back_between_two_questions() {
 #[tokio::test]
 async fn a_failed_jobs_dataset_outlasts_its_reopened_upload_until_the_ledger_says_that_it_is_deleted() {
     let (cluster, part) = (Cluster::of(1), piece(1, 100));
-    cluster.node(0).check_format().await.unwrap();
-    cluster.node(0).migrate(6).await.unwrap();
     let key = cluster.save_fully(Kind::Input, &part).await;
     *cluster.world.input.lock().unwrap() = vec![part.name()];
     cluster.world.has_failed.store(true, Relaxed);

@@ -251,7 +251,7 @@ fn a_bucket_stays_readable_to_the_last_release_until_the_ledger_is_migrated() {
     let (s3, endpoint) = serve();
     s3.lock().unwrap().objects.insert(stamp::FILE_NAME.into(), stamp::encode(3).into());
     let store = block_on(open(&endpoint));
-    for active in [3, 4] {
+    for active in [3, 7] {
         block_on(store.migrate(active)).unwrap();
         assert_eq!(s3.lock().unwrap().objects[stamp::FILE_NAME], stamp::encode(active));
     }
@@ -385,7 +385,9 @@ fn a_notary_does_not_start_on_another_grids_bucket() {
 
 #[test]
 fn a_bucket_of_release_0_5_is_taken_only_by_a_grid_that_is_as_old() {
-    let (store, grid) = (block_on(open(&serve().1)), SecretKey::from_bytes([2; 32]).id());
+    let (s3, endpoint) = serve();
+    s3.lock().unwrap().objects.insert(stamp::FILE_NAME.into(), stamp::encode(4).into());
+    let (store, grid) = (block_on(open(&endpoint)), SecretKey::from_bytes([2; 32]).id());
     block_on(store.save(JOB, Kind::Input, &Piece::from_bytes(vec![1]))).unwrap();
     assert_eq!(
         [5, 4].map(|first_format| block_on(store.claim_bucket(grid, Some(first_format))).is_ok()),

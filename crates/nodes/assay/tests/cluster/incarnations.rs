@@ -1,6 +1,5 @@
 //! A backup starts only through `assay restore`, and a host that a whole restore leaves out neither undoes it nor loses a file.
 
-mod earlier_formats;
 mod files;
 
 use std::{fs, path::Path, process::Command, time::Duration};

@@ -228,28 +228,6 @@ fn a_worker_keeps_up_with_the_grid_though_a_coordinator_has_left_with_no_revocat
     assert_comes_back_although(|peer| peer.id = assay_commitment::SecretKey::from_bytes([1; 32]).id());
 }
 
-/// The types are those of release 0.3.0, whose workers are told to update only once they have found the grid.
-#[test]
-fn a_worker_of_0_3_0_can_read_the_roster_at_the_permanent_address() {
-    type Members = Vec<assay_protocol::Member>;
-    type Changes = (u64, Vec<NodeId>, u8, assay_protocol::KeyChain, Vec<assay_protocol::RetiredKey>);
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Roster(NodeId, Option<String>, Members, Members, Changes);
-    impl assay_commitment::Statement for Roster {
-        const DOMAIN: &'static str = "assay roster";
-    }
-    let mut theft = Theft::new();
-    theft.replace(0);
-    let roster = theft.cluster.roster();
-    let signed: assay_commitment::Signed<Roster> = block_on(async {
-        let stranger =
-            assay_https::Client::new(&assay_commitment::SecretKey::from_bytes([1; 32]), Default::default());
-        stranger.call(&roster.coordinators[0].peer, "/roster", &(), 1 << 20).await
-    })
-    .unwrap();
-    assert_eq!(signed.verify(roster.grid_key).unwrap().2, roster.coordinators);
-}
-
 #[test]
 fn a_worker_leaves_a_thiefs_grid_that_the_other_coordinators_have_contradicted() {
     let mut theft = Theft::new();

@@ -1,7 +1,4 @@
-//! Two real builds in one grid: this one, and the pretend next release of `tests/next-release`.
-//!
-//! That release has a new session protocol, a new format of the ledger and the store, a new k-mer kernel beside the old
-//! one, and a new sandbox in place of the old one.
+//! The previous release and this one in one grid. `ASSAY_OLD` names the former, as `scripts/previous-release` builds it.
 
 use std::{
     io::Read,
@@ -12,76 +9,65 @@ use std::{
 };
 
 use assay_lab::{Role, waiting::until};
-use assay_protocol::{FORMATS, RELEASE, stamp};
+use assay_protocol::{FORMATS, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, RELEASE, stamp};
 
 use super::*;
-use crate::{outages::await_warning, pipelines::Words};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
-const NEXT_RELEASE: &str = "99.0.0";
-/// Few enough reducers that each piece has several frames, whose length is what the next kernel changes.
 const WIDTHS: &str = "--mappers 12 --reducers 6 --graph-tasks 6";
 
-static NEXT: LazyLock<Assay> = LazyLock::new(|| {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/next-release/build");
-    Assay::at(Command::new(script).succeed().unwrap().trim())
+static OLD: LazyLock<Assay> = LazyLock::new(|| {
+    Assay::at(std::env::var("ASSAY_OLD").expect("run ./test, or set ASSAY_OLD=$(scripts/previous-release)"))
 });
 
 #[test]
 fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
-    LazyLock::force(&NEXT);
-    let cluster = cluster("--workers 6 --audit-rate 0.5 --link 8/4");
-    let mut grid = Upgrade { cluster, reads: Reads::new("3M", 1) };
+    let mut grid = Upgrade::new("--workers 4 --audit-rate 0.5 --link 8/4", "2M");
     let first = grid.reads.submit(&grid.cluster, &format!("--key first {WIDTHS}"));
-    let first_status = grid.reads.expect_result(&grid.cluster, first);
+    grid.reads.expect_result(&grid.cluster, first);
     let first_result = fetch(&grid.cluster, first);
 
     // Half of the volunteers upgrade before the grid does, and the others never do.
-    let (early, late) = (["worker-0", "worker-1", "worker-2"], ["worker-3", "worker-4", "worker-5"]);
-    grid.during_a_job(|grid| early.iter().for_each(|name| grid.cluster.install(name, &NEXT).unwrap()));
+    let early = ["worker-0", "worker-1"];
+    grid.during_a_job(|grid| early.iter().for_each(|name| grid.cluster.install(name, &assay()).unwrap()));
 
-    grid.during_a_job(|grid| grid.install_on_host(0, &NEXT));
+    grid.during_a_job(|grid| grid.install_on_host(0, &assay()));
     let status = grid.cluster.command(["cluster", "status"]).succeed().unwrap();
     assert_eq!(
-        [NEXT_RELEASE, RELEASE].map(|release| status.matches(&format!(" {release} ")).count()),
+        [RELEASE, OLDEST_SUPPORTED_RELEASE].map(|release| status.matches(&format!(" {release} ")).count()),
         [2, 4]
     );
-    assert!(grid.activate().unwrap_err().to_string().contains(&format!("notary-2 runs assay {RELEASE}")));
+    assert!(
+        grid.activate()
+            .unwrap_err()
+            .to_string()
+            .contains(&format!("notary-2 runs assay {OLDEST_SUPPORTED_RELEASE}"))
+    );
 
     // Each release follows the other, and reads the other's snapshot.
     grid.elect(|leader| leader == "coordinator-0");
     grid.replace_disk_of("coordinator-1");
-    grid.during_a_job(|grid| grid.install_on_host(0, &assay()));
-    grid.install_on_host(0, &NEXT);
+    grid.during_a_job(|grid| grid.install_on_host(0, &OLD));
+    grid.install_on_host(0, &assay());
     grid.elect(|leader| leader != "coordinator-0");
     grid.replace_disk_of("coordinator-0");
 
     // A grid of two releases convicts a liar like any other.
     grid.cluster.add_workers(&[Some("always".parse().unwrap())]).unwrap();
-    grid.cluster.await_workers(7).unwrap();
-    assert_eq!(grid.during_a_job(|grid| grid.install_on_host(1, &NEXT)).convicted.len(), 1);
-    grid.during_a_job(|grid| grid.install_on_host(2, &NEXT));
-    assert!(grid.packs_of_the_old_format() > 0, "nothing is migrated until the operator says so");
+    grid.cluster.await_workers(5).unwrap();
+    assert_eq!(grid.during_a_job(|grid| grid.install_on_host(1, &assay())).convicted.len(), 1);
+    grid.during_a_job(|grid| grid.install_on_host(2, &assay()));
+    assert!(grid.is_active(OLDEST_WRITTEN_FORMAT), "nothing is migrated until the operator says so");
     grid.during_a_job(|grid| drop(grid.activate().unwrap()));
     grid.await_migration();
 
-    // What was there before has come through both migrations, and a restart from what they wrote.
-    assert_eq!(grid.packs_of_the_old_format(), 0);
-    (0..3).for_each(|host| grid.install_on_host(host, &NEXT));
+    // What was there before has come through the migration, and a restart from what it wrote.
+    (0..3).for_each(|host| grid.install_on_host(host, &assay()));
     grid.replace_disk_of("coordinator-2");
     assert_eq!(grid.reads.submit(&grid.cluster, &format!("--key first {WIDTHS}")), first);
     let receipt = |result: &Path| fs::read(result.join("receipt.json")).unwrap();
     assert_eq!(receipt(&fetch(&grid.cluster, first)), receipt(&first_result));
-    NEXT.command(["result", "verify"]).arg(&first_result).succeed().unwrap();
-
-    // The new kernel writes other bytes. The old workers sit its job out, while an old client's job runs beside it.
-    let mut submit = grid.next_client(["job", "submit", "--json"]);
-    let newer = submit.args(grid.reads.args(WIDTHS)).json::<assay_api::Acknowledged>().unwrap().id;
-    grid.during_a_job(|_| ());
-    let newer_status = grid.reads.expect_result(&grid.cluster, newer);
-    assert!(newer_status.progress.audits > 0);
-    assert_ne!(newer_status.activity.stages[0].bytes, first_status.activity.stages[0].bytes);
-    assert!(worker_status(&grid.cluster, late[0]).contains("cannot take its jobs of tidewater"));
+    assay().command(["result", "verify"]).arg(&first_result).succeed().unwrap();
 
     early.iter().for_each(|name| grid.cluster.kill(name));
     let progress = grid.during_a_job(|_| ()).progress;
@@ -96,16 +82,14 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
 
 #[test]
 fn no_store_is_saved_while_it_is_being_migrated() {
-    LazyLock::force(&NEXT);
-    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    let mut grid = Upgrade { cluster, reads: Reads::new("100K", 1) };
-    grid.install_on_host(0, &NEXT);
+    let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 0", "100K");
+    grid.install_on_host(0, &assay());
     let store = grid.cluster.node("notary-0").unwrap().dir.join("store");
     // More than a pipe holds, under a name that a backup takes and no notary reads.
     fs::write(store.join("RETENTION"), vec![0; 8 << 20]).unwrap();
-    grid.next_client(["cluster", "begin-backup"]).succeed().unwrap();
+    grid.new_client(["cluster", "begin-backup"]).succeed().unwrap();
     let save = || {
-        let mut save = NEXT.command(["backup-host", "-", "--notary"]);
+        let mut save = assay().command(["backup-host", "-", "--notary"]);
         save.arg(grid.cluster.dir().join("config/notary-0.toml"))
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
@@ -120,34 +104,10 @@ fn no_store_is_saved_while_it_is_being_migrated() {
 
     grid.await_migration();
     // As it is until the migration has ended.
-    fs::write(store.join(stamp::FILE_NAME), stamp::encode(FORMATS.newest)).unwrap();
+    fs::write(store.join(stamp::FILE_NAME), stamp::encode(OLDEST_WRITTEN_FORMAT)).unwrap();
     assert!(complaint(save()).contains("is being migrated"));
-    fs::write(store.join(stamp::FILE_NAME), stamp::encode(FORMATS.newest + 1)).unwrap();
+    fs::write(store.join(stamp::FILE_NAME), stamp::encode(FORMATS.newest)).unwrap();
     assert!(complaint(save()).contains("is saved"));
-}
-
-/// As after an upgrade of Wasmtime, the next release has only the new version.
-#[test]
-fn a_job_whose_sandbox_version_is_gone_waits_and_says_why() {
-    LazyLock::force(&NEXT);
-    let (mut cluster, words) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Words::new());
-    let reference = assay().reference(words.args("")).unwrap();
-    cluster.names(Role::Worker).iter().for_each(|name| cluster.kill(name));
-    let job = cluster.submit(words.args("")).unwrap();
-    let install = |cluster: &mut Cluster, role, assay: &Assay| {
-        cluster.names(role).iter().for_each(|name| cluster.install(name, assay).unwrap());
-    };
-
-    [Role::Coordinator, Role::Worker].into_iter().for_each(|role| install(&mut cluster, role, &NEXT));
-    await_warning(&cluster, &job.to_string(), "no worker online has that version");
-    install(&mut cluster, Role::Notary, &NEXT);
-    cluster.install("worker-0", &assay()).unwrap();
-    await_warning(&cluster, &job.to_string(), "no notary online has that version");
-    assert_eq!(cluster.status(job).unwrap().progress.notary_runs, 0);
-
-    install(&mut cluster, Role::Notary, &assay());
-    let status = cluster.wait(job).unwrap();
-    assert_eq!((status.root, status.convicted), (Some(reference), vec![]));
 }
 
 #[test]
@@ -185,6 +145,19 @@ struct Upgrade {
 }
 
 impl Upgrade {
+    /// All its nodes and its client are of the previous release.
+    fn new(flags: &str, bases: &str) -> Self {
+        let mut cluster = Cluster::start(&OLD, &flags.parse().unwrap()).unwrap();
+        let [ours, theirs] = [FORMATS.newest, OLDEST_WRITTEN_FORMAT].map(|it| format!("first_format = {it}"));
+        for name in [Role::Coordinator, Role::Notary].map(|role| cluster.names(role)).concat() {
+            let config = cluster.dir().join(format!("config/{name}.toml"));
+            fs::write(&config, fs::read_to_string(&config).unwrap().replace(&ours, &theirs)).unwrap();
+            cluster.restart(&name).unwrap();
+        }
+        cluster.await_trusted().unwrap();
+        Self { cluster, reads: Reads::new(bases, 1) }
+    }
+
     /// Takes a step while a job of the old client is under way. The job must be right, and nobody honest convicted.
     #[track_caller]
     fn during_a_job(&mut self, step: impl FnOnce(&mut Self)) -> JobStatus {
@@ -202,15 +175,15 @@ impl Upgrade {
         self.cluster.await_trusted().unwrap();
     }
 
-    fn next_client<const N: usize>(&self, args: [&str; N]) -> Command {
-        let (mut command, manifest) = (NEXT.command(args), self.cluster.manifest());
+    fn new_client<const N: usize>(&self, args: [&str; N]) -> Command {
+        let (mut command, manifest) = (assay().command(args), self.cluster.manifest());
         command.env("ASSAY_API", manifest.api.join(",")).env("ASSAY_TOKEN", &manifest.token);
         command
     }
 
-    /// Through the first host, which is always of the next release by now.
+    /// Through the first host, which is always of this release by now.
     fn activate(&self) -> anyhow::Result<String> {
-        self.next_client(["cluster", "activate"]).env("ASSAY_API", &self.cluster.manifest().api[0]).succeed()
+        self.new_client(["cluster", "activate"]).env("ASSAY_API", &self.cluster.manifest().api[0]).succeed()
     }
 
     fn elect(&mut self, is_wanted: impl Fn(&str) -> bool) {
@@ -236,16 +209,15 @@ impl Upgrade {
         assert!(self.cluster.node(name).unwrap().dir.join("snapshot").exists());
     }
 
-    fn await_migration(&self) {
-        let done = format!("Format {} is active.\n", FORMATS.newest + 1);
-        let is_done =
-            || Ok(self.cluster.command(["cluster", "status"]).succeed()?.contains(&done).then_some(()));
-        until("the store to be migrated", TIMEOUT, is_done).unwrap();
+    fn is_active(&self, format: u32) -> bool {
+        let status = self.cluster.command(["cluster", "status"]).succeed().unwrap();
+        status.contains(&format!("Format {format} is active."))
     }
 
-    fn packs_of_the_old_format(&self) -> usize {
-        let files = self.cluster.nodes(Role::Notary).flat_map(|node| files_in(&node.dir.join("store")));
-        files.filter(|file| file.ends_with("pack")).count()
+    fn await_migration(&self) {
+        let done = format!("Format {} is active.\n", FORMATS.newest);
+        let is_done = || Ok(self.new_client(["cluster", "status"]).succeed()?.contains(&done).then_some(()));
+        until("the store to be migrated", TIMEOUT, is_done).unwrap();
     }
 
     /// A runner that is sent what it cannot decode joins again and carries on, so only its log shows it.
@@ -259,14 +231,14 @@ impl Upgrade {
         }
     }
 
-    /// The old release stops with a reason, on the migrated disk and on an empty one. The next one then takes over again.
+    /// The old release stops with a reason, on the migrated disk and on an empty one. This one then takes over again.
     #[track_caller]
     fn expect_no_way_back(&mut self, name: &str, why_on_an_empty_disk: &str) {
-        self.cluster.install(name, &assay()).unwrap();
+        self.cluster.install(name, &OLD).unwrap();
         expect_refusal(&mut self.cluster, name, "install the later release again");
         self.cluster.destroy(name).unwrap();
         expect_refusal(&mut self.cluster, name, why_on_an_empty_disk);
-        self.cluster.install(name, &NEXT).unwrap();
+        self.cluster.install(name, &assay()).unwrap();
         self.cluster.await_trusted().unwrap();
     }
 }

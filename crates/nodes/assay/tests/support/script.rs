@@ -1,9 +1,6 @@
 //! Running a script of `tests/known-bugs`.
 
-use std::{
-    io::{self, Write},
-    process::{Command, Output},
-};
+use std::process::{Command, Output};
 
 const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known-bugs");
 const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -q overlay /proc/filesystems && losetup --find";
@@ -24,16 +21,4 @@ pub fn run(script: &str, seconds_max: &str) -> Option<Output> {
         .output()
         .unwrap();
     Some(played)
-}
-
-/// Whether `ASSAY_OLD` is the release whose grid `script` upgrades. If not, it says so, past the test harness's capture.
-pub fn has_release(release: &str, script: &str) -> bool {
-    let version =
-        std::env::var_os("ASSAY_OLD").map(|old| Command::new(old).arg("--version").output().unwrap());
-    let has_it = version.is_some_and(|said| said.stdout.starts_with(format!("assay {release}").as_bytes()));
-    if !has_it {
-        let line = format!("NOT RUN {script}: set ASSAY_OLD to the program of {release}\n");
-        io::stderr().write_all(line.as_bytes()).unwrap();
-    }
-    has_it
 }

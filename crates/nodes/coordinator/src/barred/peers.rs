@@ -1,9 +1,13 @@
 //! A coordinator whose disk is new has no list, and one that was down has an old one. So after a whole restore each also logs the
 //! lists that the others have yet to log, before it answers anybody. It needs a majority for that, as for any read.
 
-use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use assay_commitment::NodeId;
 use assay_https::{Client, Error, Postcard};
 use assay_ledger::{Barrable, Ledger};
 use assay_raft::recovery::majority;
@@ -11,7 +15,7 @@ use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::{List, log};
-use crate::{params::PEERS_TIMEOUT, shared::Shared};
+use crate::{Config, params::PEERS_TIMEOUT, shared::Shared};
 
 const PATH: &str = "/unlogged-bars";
 /// About half a million tokens.
@@ -39,9 +43,7 @@ pub(crate) async fn log_peers_lists(shared: &Shared) -> anyhow::Result<()> {
 }
 
 async fn hide_unvouched(shared: &Shared, list: &List) -> anyhow::Result<()> {
-    // A ledger of an earlier format would take no recall.
-    let bars = |ledger: &Ledger| ledger.overdue_migration().is_none().then(|| list.unvouched_in(ledger));
-    let bars = shared.replica.read(|ledger| bars(ledger)).await?.context("the ledger is not migrated yet")?;
+    let bars = shared.replica.read(|ledger| list.unvouched_in(ledger)).await?;
     for (result, _) in &bars.standings {
         if let Barrable::Result(job) = result {
             tracing::warn!(%job, "it may have been unpublished since the backup, and is hidden until `assay job publish`");
@@ -63,20 +65,36 @@ async fn own_list(Shared { barred, .. }: &Shared) -> List {
 
 async fn gather(shared: &Shared) -> anyhow::Result<List> {
     let Shared { config, replica, .. } = shared;
+    let answers = ask_peers(config).await.into_values().flatten();
+    let lists = Vec::from_iter(answers.filter_map(|json| serde_json::from_str::<List>(&json).ok()));
+    ensure!(lists.len() + 1 >= majority(replica.voters().len()), "too few coordinators have answered");
+    Ok(lists.into_iter().fold(List::default(), List::union))
+}
+
+/// The names of the other coordinators that run a release from before 0.8.0. Only those lack this route.
+pub(crate) async fn of_earlier_releases(config: &Config) -> Vec<&str> {
+    let answers = ask_peers(config).await;
+    let lacks_route =
+        |id| matches!(answers.get(id), Some(Err(Error::Refused { status: StatusCode::NOT_FOUND, .. })));
+    config
+        .roster
+        .coordinators
+        .iter()
+        .filter(|it| lacks_route(&it.peer.id))
+        .map(|it| it.name.as_str())
+        .collect()
+}
+
+/// Whatever each of the other coordinators answers in time.
+async fn ask_peers(config: &Config) -> BTreeMap<NodeId, Result<String, Error>> {
     let (client, mut calls) = (Client::new(&config.key, Default::default()), JoinSet::new());
     for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
         let client = client.clone();
         calls.spawn(timeout(PEERS_TIMEOUT, async move {
-            match client.call::<_, String>(&member.peer, PATH, &(), LIST_BYTES_MAX).await {
-                // A release before 0.8.0 shows no list, and to wait for one would stop the grid in mid-upgrade.
-                Err(Error::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(List::default()),
-                json => anyhow::Ok(serde_json::from_str::<List>(&json?)?),
-            }
+            (member.peer.id, client.call(&member.peer, PATH, &(), LIST_BYTES_MAX).await)
         }));
     }
-    let lists = Vec::from_iter(calls.join_all().await.into_iter().flatten().flatten());
-    ensure!(lists.len() + 1 >= majority(replica.voters().len()), "too few coordinators have answered");
-    Ok(lists.into_iter().fold(List::default(), List::union))
+    calls.join_all().await.into_iter().flatten().collect()
 }
 
 /// The other side of [`log_peers_lists`]. It sends JSON, as the file has it, so that a list may gain fields.

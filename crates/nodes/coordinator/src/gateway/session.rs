@@ -148,10 +148,7 @@ pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream
             | CloseReason::OldSigningKey
     );
     session.tell_leader(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
-    if matches!(ending, CloseReason::Displaced)
-        && !session.is_notary
-        && session.terms.build.outlives_displacement()
-    {
+    if matches!(ending, CloseReason::Displaced) && !session.is_notary {
         session.send(Outgoing::Frame(encode_frame(&ToRunner::Refused(KEY_IN_USE.into()))));
         let _ = timeout(LAST_WORD_TIMEOUT, speaking).await;
     }
@@ -168,11 +165,13 @@ async fn answer_join(gateway: &Gateway, runner: NodeId, stream: &mut Stream) -> 
     gateway.shared.metrics.runner_messages.inc();
     let verdict = async {
         let join = parse_join(&frame)?;
-        let protocol = Incompatible::negotiate(join.build.protocols).map_err(AdmissionError::Incompatible)?;
+        let protocol = Incompatible::negotiate(&join.build).map_err(AdmissionError::Incompatible)?;
         #[cfg(feature = "lab")]
         admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
         gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| AdmissionError::Undecided)?;
-        if !crate::rotation::may_serve_runners(&gateway.shared) {
+        if !crate::folder_format::is_migrated(&gateway.shared)
+            || !crate::rotation::may_serve_runners(&gateway.shared)
+        {
             return Err(AdmissionError::Undecided);
         }
         admission::admit(&gateway.shared, runner, &join).await?;

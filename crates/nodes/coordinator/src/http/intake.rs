@@ -92,10 +92,10 @@ pub async fn open(
     if is_stated {
         doubted_inputs::state_sound(&shared, &submitter, id).await?;
     }
-    if !copied.is_empty() && submitter.ledger.format() >= 6 {
+    if !copied.is_empty() {
         submitter.untagged().order(&shared, Action::NoteCopied(id, copied)).await?;
     }
-    if let Some(version) = input_version.filter(|_| submitter.ledger.format() >= 6) {
+    if let Some(version) = input_version {
         submitter.untagged().order(&shared, Action::NoteInputVersion(id, version)).await?;
     }
     older_clients::note(&shared, &submitter, id, &headers).await?;

@@ -49,7 +49,6 @@ pub async fn publish(
     let title = title.unwrap_or_else(|| format!("Result {id}"));
     let description = new.description.or(old.map(|old| old.description.clone())).unwrap_or_default();
     check_publication(&title, &description).map_err(invalid)?;
-    shared.barred.check_may_publish(&operator.ledger)?;
     operator
         .order(&shared, Action::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
         .await?;

@@ -45,7 +45,7 @@ pub struct Grid {
     _dir: tempfile::TempDir,
 }
 
-struct NoPrograms;
+pub struct NoPrograms;
 
 impl Catalog for NoPrograms {
     fn programs(&self) -> Vec<(&'static str, u32)> {

@@ -6,7 +6,6 @@ use assay_commitment::NodeId;
 use assay_https::{Asker, Error};
 use assay_protocol::{Ask, Reply, barred_workers_hash};
 use assay_runner::{RunnerNode, transfer::Reader};
-use assay_store::Store;
 use tokio::{
     io::AsyncRead,
     sync::watch,
@@ -29,13 +28,11 @@ struct List {
 
 impl BarredWorkers {
     /// Keeps them up to date. It never returns.
-    pub async fn follow(&self, asker: &Asker, store: &Store) {
+    pub async fn follow(&self, asker: &Asker) {
         let mut known = barred_workers_hash(&[]);
         loop {
             let asked_at = Some(Instant::now());
-            if store.format() >= 7
-                && let Ok(Reply::BarredWorkers(changed)) = asker.ask(&Ask::BarredWorkers { known }).await
-            {
+            if let Ok(Reply::BarredWorkers(changed)) = asker.ask(&Ask::BarredWorkers { known }).await {
                 if let Some(workers) = changed {
                     known = barred_workers_hash(&workers);
                     self.0.send_replace(List { workers: workers.into_iter().collect(), asked_at });

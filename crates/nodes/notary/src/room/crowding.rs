@@ -52,9 +52,6 @@ impl Notary {
     /// Passes on the saves that have failed, and looks into the writes that this disk has refused.
     pub(super) async fn follow_refusals(&self, refusals: &mut Refusals) {
         let [here, saves] = [&mut refusals.writes_here, &mut refusals.saves].map(largest_by_job);
-        if self.store.format() < 7 {
-            return;
-        }
         for (job, bytes) in saves {
             self.asker.ask(&Ask::Unsaved { job, bytes }).await.ok();
         }

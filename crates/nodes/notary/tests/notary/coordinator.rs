@@ -96,7 +96,7 @@ impl Coordinator {
             }),
             Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
             Ask::BarredWorkers { .. } => Reply::BarredWorkers(None),
-            Ask::Measured { .. } => Reply::Noted,
+            Ask::Measured { .. } | Ask::MeasuredAt { .. } => Reply::Noted,
             Ask::Charge { piece, .. } => {
                 self.charged.insert(piece);
                 Reply::Granted(Ok(()))

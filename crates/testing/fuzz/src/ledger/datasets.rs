@@ -9,7 +9,7 @@ use assay_ledger::{
     Submission, Terms, Upload,
 };
 use assay_program::InputSummary;
-use assay_protocol::{Copies, FORMATS, OLDEST_WRITTEN_FORMAT};
+use assay_protocol::{Copies, FORMATS};
 
 use crate::{coordinator::pipeline, key};
 
@@ -21,7 +21,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     let mut history = History(Vec::new(), start.clone());
     let (copies, notary) = (Copies { quorum: 1, input: 1, other: 1 }, key(1).id());
     history.begin_early(JobId(5));
-    history.apply(super::activate(OLDEST_WRITTEN_FORMAT));
+    history.apply(super::activate(4));
     history.apply(Command::Measured(StoreMeasure {
         notary,
         disk_bytes: Some(1 << 30),

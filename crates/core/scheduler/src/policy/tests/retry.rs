@@ -122,7 +122,6 @@ fn a_notarys_finding_that_was_overtaken_by_a_replaced_input_is_no_failure() {
 #[test]
 fn an_output_that_is_too_long_is_sealed_once_a_notary_has_had_no_room_even_to_hash_it() {
     let mut fixture = Fixture::sealed(1);
-    fixture.state.format = fixture.ledger.format();
     (0..2).for_each(|stage| fixture.commit_stage(stage));
     let finding = Finding::Oversized { root: fixture.root(REDUCER) };
     fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
@@ -154,7 +153,6 @@ fn a_dissent_fails_no_job_whose_output_is_too_large_for_every_notary_to_keep() {
     pipeline.stages[0].budget =
         Some(assay_dataflow::Budget { kernel_seconds: 1, seal_seconds: 1, memory_bytes: MB });
     let mut fixture = Fixture::new(pipeline);
-    fixture.state.format = fixture.ledger.format();
     fixture.commit(0, MAPPER, MB);
     fixture.log_draw(MAPPER, &[1, 2]);
     fixture.apply(Command::Answer { answer: fixture.answer(1, MAPPER, 2 * MB), kind: AttemptKind::Audit });
