@@ -28,7 +28,7 @@ A snapshot may be taken while an old log is being replayed. That needs no old la
 |---|---|---|
 | Formats in which a grid runs | 4 to 7 | 7, until 8 is activated |
 | Layouts of snapshot that are written, with format 8 | 5 | 2 |
-| Branches on formats before 8, outside the ledger | 22 | 4, all for old clients and keys |
+| Branches on formats before 8, outside the ledger | 22 | 6: three read old stamps, and three serve old clients and keys |
 | Branches on formats before 8, in the ledger | 56 | 56 |
 
 ## What was lost
