@@ -191,22 +191,22 @@ pub(super) fn gave_up(
     } else if !is_cleared || is_retry {
         state.avoid(job, task, runner);
     }
-    let kept_nothing = state.attempts[&id].keeps_nothing;
+    // Workers can bring about a notary's run, by lying or by stalling. That must not fail a job that they could have finished.
+    let can_do_without_room = pool == SlotPool::Notary
+        && ledger
+            .running_job(job)
+            .is_some_and(|job| !verdicts::is_room_indispensable(state, job, &state.attempts[&id]));
     state.end_attempt(id);
     // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
-        // A liar can bring about a run that checks an output, so that fails no job while the notaries can still keep less.
-        let can_keep_less = !kept_nothing
-            && job.task(task).output.is_some()
-            && verdicts::needs_only_root(state, job, task, kind);
         if error.kind == FailureKind::DiskFull
             && let Some(bytes) = retry::ungranted_bytes(job, task, kind)
         {
             let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
             state.propose_once(ProposalId::Grow(job.id), grow);
-        } else if !(lacked_room && (were_others_in_the_way || can_keep_less))
+        } else if !(lacked_room && (were_others_in_the_way || can_do_without_room))
             && state
                 .fleet
                 .get(runner)

@@ -3,19 +3,22 @@
 //! Nothing grants a notary the room for a task's output. But the ledger needs only its root, so a notary that has had no room hashes
 //! the output and keeps none of it. A worker then makes it again for that root, as if it had been lost.
 //!
+//! A run in a worker's place is treated alike if no notary would ever need that output. A hostile worker can bring such a run about,
+//! so its want of room fails no job.
+//!
 //! If even that run has no room, and its only cause is that the output is too long, the seal reads the output after all.
 
 use assay_dataflow::TaskId;
-use assay_ledger::Job;
+use assay_ledger::{Job, OutputStatus};
 use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
-use super::{needs::TaskNeeds, passes};
+use super::{needs::TaskNeeds, passes, seals};
 use crate::state::{AttemptState, SlotPool, State};
 
 /// The pieces that such a notary keeps.
 pub(crate) const NO_PIECES: PieceRange = PieceRange { start: 0, end: 0 };
 
-/// Whether an attempt that starts now is to keep nothing of its output. A run that is there to make the output must keep it.
+/// Whether an attempt that starts now is to keep nothing of its output. A run that is there to restore the output must keep it.
 ///
 /// It is the last resort, after each notary has had its turn, and the job has asked for the room of those that wait (`step::eviction`).
 pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
@@ -24,8 +27,27 @@ pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptK
 }
 
 /// Whether such an attempt could do without its output.
-pub(crate) fn needs_only_root(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, id).is_verdict
+fn needs_only_root(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    // Hashing a user's output shows whether it has an end. One that has none fails its job, for passing its declared limit.
+    let may_be_endless = job.task(id).status != OutputStatus::Current
+        && job.pipeline.stage(id.stage).budget.is_some()
+        && !do_notaries_need_output(job, id);
+    kind == AttemptKind::Adjudicate && (may_be_endless || TaskNeeds::of(state, job, id).is_verdict)
+}
+
+/// Whether the job cannot end unless some notary finds the room that this attempt has lacked, whatever the workers do.
+pub(crate) fn is_room_indispensable(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let AttemptState { task, kind, keeps_nothing, .. } = *attempt;
+    if kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, task).is_verdict {
+        keeps_nothing
+    } else {
+        do_notaries_need_output(job, task)
+    }
+}
+
+/// Whether notaries store the output, or read all of it for a seal.
+fn do_notaries_need_output(job: &Job, id: TaskId) -> bool {
+    job.pipeline.must_store(id.stage) || seals::is_read(job, id.stage)
 }
 
 /// Whether the task's seal is to fetch what it reads, however long that is.

@@ -170,3 +170,33 @@ fn a_dissent_fails_no_job_whose_output_is_too_large_for_every_notary_to_keep() {
         assert_eq!(fixture.state.effects.iter().any(is_failure), has_failed);
     }
 }
+
+/// A worker that takes a task and stays silent, or says that its disk is full, has the task sent to the notaries.
+#[test]
+fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_output() {
+    for (task, is_stored) in [(MAPPER, false), (SHARD, true)] {
+        let mut pipeline = pipeline(1, [ProofMethod::FullAudit(1); 3]);
+        pipeline.stages[usize::from(task.stage)].budget =
+            Some(assay_dataflow::Budget { kernel_seconds: 1, seal_seconds: 1, memory_bytes: MB });
+        let mut fixture = Fixture::new(pipeline);
+        for earlier in [MAPPER, REDUCER].into_iter().filter(|it| it.stage < task.stage) {
+            fixture.commit_stage(earlier.stage);
+            let answer = fixture.answer(NOTARY, earlier, MB);
+            let finding = Finding::Ran { answer, blame: None, rejection: None };
+            fixture.apply(Command::Finding { job: JOB, task: earlier, finding, at: 0 });
+        }
+        let mut kept = Vec::new();
+        for _ in 0..3 {
+            attempts::assign(&mut fixture.state, &fixture.job, task, AttemptKind::Adjudicate, node(NOTARY));
+            let Some(Effect::Assign { assignment, .. }) = fixture.state.effects.pop() else { panic!() };
+            kept.push(assignment.kept);
+            let error = FailureKind::OutputTooLarge.because("it has come to 125 MB");
+            let report = Report::GaveUp { attempt: assignment.attempt, error };
+            let event = SchedulerEvent::Report { runner: node(NOTARY), report };
+            events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+        }
+        let is_failure = |it: &Effect| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. });
+        assert_eq!(fixture.state.effects.iter().any(is_failure), is_stored);
+        assert_eq!(kept.contains(&verdicts::NO_PIECES), !is_stored, "whether it is hashed to its end");
+    }
+}
