@@ -282,3 +282,14 @@ fn two_percent_of_the_workers_cannot_hold_up_the_auditors_that_ask_them_for_part
         assert!(seconds <= 2.0 * calm_s, "{behaviour:?}: {seconds} s against {calm_s}");
     }
 }
+
+#[test]
+fn an_upload_that_waits_for_a_source_does_not_keep_the_fleet_from_the_next() {
+    let mut grid = grid(8, MachineModel { up_mbit: 2.0, down_mbit: 10.0, ..MachineModel::HOME });
+    let idle = grid.open_upload(model(48, 1));
+    save(&mut grid, idle, 0..20);
+    grid.run_for(600 * SECOND);
+    let next = upload(&mut grid, model(8, 1));
+    let mappers = grid.assigned().iter().filter(|it| (it.job, it.task.stage) == (next, 0));
+    assert!(BTreeSet::from_iter(mappers.map(|it| it.task)).len() >= 7);
+}

@@ -42,13 +42,13 @@ fn size_s(state: &State, job: &Job) -> f64 {
 }
 
 /// How much of the fleet a job keeps busy, or would if its queued tasks were placed. One that waits for something else holds
-/// up no other.
+/// up no other. Nor does an open upload: its client sets its pace, so it would end no sooner for having the fleet to itself.
 pub(super) fn load(state: &State, job: &Job) -> FleetLoad {
     let soft = &state.jobs[&job.id];
     let is_under_way = soft.running != [0; 3] || soft.queues.iter().any(|queue| !queue.is_empty());
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len();
-    if !is_under_way || workers == 0 || job.waits_for_room() || !eviction::is_worth_waiting_for(state, job.id)
-    {
+    let waits = job.is_open() || job.waits_for_room() || !eviction::is_worth_waiting_for(state, job.id);
+    if !is_under_way || workers == 0 || waits {
         return FleetLoad::default();
     }
     let window_bytes = state.throughput.fleet().typical_rate * state.rate_window().as_secs_f64();
