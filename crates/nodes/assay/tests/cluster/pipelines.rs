@@ -160,6 +160,17 @@ fn a_module_that_traps_loops_or_floods_fails_its_job_and_convicts_nobody() {
     assert_eq!((status.activity.workers_online, cluster.panicked()), (6, vec![]));
 }
 
+#[test]
+fn the_key_of_a_failed_job_with_several_attachments_still_finds_it() {
+    let (cluster, words) = (cluster("--workers 2"), Words::with("__builtin_trap();"));
+    let pipeline = fs::read_to_string(words.path("words.toml")).unwrap();
+    let with_side = pipeline.replace("name = \"merge\"", "name = \"merge\"\nside_inputs = [\"words.c\"]");
+    fs::write(words.path("words.toml"), with_side).unwrap();
+    let job = cluster.submit(words.args("--key mine")).unwrap();
+    assert!(cluster.wait(job).unwrap().failure.is_some());
+    assert_eq!(cluster.submit(words.args("--key mine")).unwrap(), job);
+}
+
 /// The command line would refuse these itself, so they go through the library, which trusts its caller.
 #[test]
 fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {

@@ -109,7 +109,13 @@ pub async fn open(
         if let Some(job) = ledger.job(id) {
             older_clients::check_repeat(&ledger, job, kept_files, &headers)?;
         }
-        let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
+        // The ledger drops an ended job's list of attachments. The fingerprint has shown that it was the request's.
+        let whole = |job: &assay_ledger::Job| {
+            let mut whole = Pipeline::clone(&job.draft);
+            whole.program.attachments.clone_from(&draft.program.attachments);
+            Arc::new(whole)
+        };
+        let job = ledger.job(id).map(|job| (whole(job), Some(job.input.hash), None));
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
         found.ok_or_else(try_again)?
     };
