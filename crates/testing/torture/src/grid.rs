@@ -27,7 +27,7 @@ use crate::{
 /// Longer than a pause, so that a paused coordinator gets to give whatever stale answer it has.
 const HTTP_WAIT_MAX: Duration = Duration::from_secs(15);
 pub const COMMAND_WAIT_MAX: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where the grid is, and how to be let in.
 #[derive(Clone, clap::Args)]

@@ -12,9 +12,9 @@ use tokio::time::Instant;
 
 use super::{FaultKind, Faults, random_delay};
 use crate::{
-    grid::until,
+    grid::{RETRY_PAUSE, until},
     lab::Node,
-    record::{RecordedEvent, Recovery},
+    record::{RecordedEvent, Recovery, Reply},
 };
 
 /// The folder, within a notary's, of the objects that must not be lost.
@@ -24,11 +24,20 @@ pub(super) struct NotaryNodes {
     pub nodes: Vec<Node>,
     /// The notary that last lost its disk, and the objects that the others had when it came back.
     pub pending_repair: Option<(usize, BTreeSet<Key>)>,
+    /// What the notaries had when the latest backup was about to begin.
+    pub before_backup: BTreeSet<Key>,
+    /// Objects that were saved after that, for jobs which its restore has forgotten. They are kept, and promised no repair.
+    pub forgotten: BTreeSet<Key>,
 }
 
 impl NotaryNodes {
     pub fn new(nodes: Vec<Node>) -> Self {
-        Self { nodes, pending_repair: None }
+        Self { nodes, pending_repair: None, before_backup: BTreeSet::new(), forgotten: BTreeSet::new() }
+    }
+
+    /// The objects that any notary has.
+    pub fn stored(&self) -> BTreeSet<Key> {
+        self.nodes.iter().flat_map(stored).collect()
     }
 
     /// The notary that still lacks a copy of an object which another has.
@@ -82,8 +91,7 @@ impl Faults<'_> {
         if fault.loses_disk() {
             // A save that had counted the lost copy has landed its other one by then.
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            let expected = notaries.nodes.iter().flat_map(stored).collect();
-            notaries.pending_repair = Some((victim, expected));
+            notaries.pending_repair = Some((victim, &notaries.stored() - &notaries.forgotten));
         }
         Ok(())
     }
@@ -155,6 +163,23 @@ impl Faults<'_> {
             active.heal(node).await?;
         }
         Ok(())
+    }
+
+    /// Finds the objects that a whole restore has left with no job. If it has forgotten a job that it should have kept, the
+    /// checker of the record finds that.
+    pub(super) async fn note_forgotten(&self) {
+        let mut notaries = self.notaries.lock().await;
+        let later = &notaries.stored() - &notaries.before_backup;
+        for job in BTreeSet::from_iter(later.iter().map(|key| key.job)) {
+            let is_missing = loop {
+                match self.grid.status(0, &job.to_string()).await {
+                    Reply::Missing => break true,
+                    Reply::Ok(_) => break false,
+                    _ => tokio::time::sleep(RETRY_PAUSE).await,
+                }
+            };
+            notaries.forgotten.extend(later.iter().filter(|key| is_missing && key.job == job));
+        }
     }
 
     pub async fn expect_repair(&self) -> bool {

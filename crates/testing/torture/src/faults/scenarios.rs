@@ -93,7 +93,8 @@ impl Faults<'_> {
             Scenario::WholeRestore => {
                 self.restore_hosts(lab).await?;
                 Ok(self.expect_all_ready().await
-                    && self.grid.expect(Recovery::Drain, self.clients.await_every_job()).await)
+                    && self.grid.expect(Recovery::Drain, self.clients.await_every_job()).await
+                    && self.grid.expect(Recovery::Drain, self.note_forgotten()).await)
             }
             _ => Ok(true),
         }
@@ -260,6 +261,7 @@ impl Faults<'_> {
 
     async fn back_up_hosts(&self, lab: &Path, rng: &mut StdRng) -> Result<()> {
         let (mut coordinators, mut notaries) = (self.coordinators.lock().await, self.notaries.lock().await);
+        notaries.before_backup = notaries.stored();
         self.backup_began.set(self.grid.record.now());
         self.insist("cluster begin-backup").await;
         fs::create_dir(lab.join("backup"))?;
