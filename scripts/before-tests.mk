@@ -14,7 +14,7 @@ formatting:
 	cargo fmt --all --check
 
 tools:
-	scripts/install-test-tools
+	+scripts/install-test-tools
 
 tests:
 	+cargo test --quiet --locked --workspace --no-run
