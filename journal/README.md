@@ -132,6 +132,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [trimming](trimming.md) | More tries at the trusted side's CPU, and why the aim of 0.65 was missed. |
 | [seal-loops](seal-loops.md) | The inner loops of the seals and of the client, against the processor's limits. |
 | [build-time](build-time.md) | A quicker first build, and a smaller program for volunteers. |
+| [test-time](test-time.md) | One queue for all tests, and where their time goes. |
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
 | [pass-through](pass-through.md) | How pieces reach and leave PCs that nobody can dial, without being stored on the way. |

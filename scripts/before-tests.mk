@@ -7,8 +7,8 @@ target := $(or $(CARGO_TARGET_DIR),target)
 # Cargo locks its folder, so the lints have another. There, macros and build scripts run once, and are not worth optimising.
 lint = CARGO_TARGET_DIR=$(target)/lints cargo $(1) --quiet --locked --config 'profile.dev.package."*".opt-level=0'
 
-all: formatting tools tests garage clippy rustdoc nextest python minimap2 seqtk
-.PHONY: all formatting tools tests garage clippy rustdoc nextest python minimap2 seqtk
+all: formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk
+.PHONY: all formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk
 
 formatting:
 	cargo fmt --all --check
@@ -18,6 +18,10 @@ tools:
 
 tests:
 	+cargo test --quiet --locked --workspace --no-run
+
+# For the test of a grid in which two releases are mixed.
+previous-release:
+	+[ -n "$$ASSAY_OLD" ] || scripts/previous-release >/dev/null
 
 # An S3 server.
 garage:

@@ -16,11 +16,12 @@ jobs:
     container:
       image: rust:1.95-bookworm
       options: --privileged --init
-    env:
-      CARGO_INCREMENTAL: 0
     steps:
+      # The previous release is built from the history.
       - uses: actions/checkout@v4
-      - run: .ci/run
+        with:
+          fetch-depth: 0
+      - run: git config --global --add safe.directory "$PWD" && .ci/run
       - if: failure()
         uses: actions/upload-artifact@v4
         with:
