@@ -140,8 +140,8 @@ impl Load {
 }
 
 fn list_bytes(files: &[InputSummary], parts: usize) -> u64 {
-    (files.iter().map(|file| file.name.len() + FILE_BYTES).sum::<usize>() + parts * size_of::<PieceRef>())
-        as u64
+    let file_bytes = |file: &InputSummary| file.name.len() + FILE_BYTES + size_of_val(&file.fingerprints[..]);
+    (files.iter().map(file_bytes).sum::<usize>() + parts * size_of::<PieceRef>()) as u64
 }
 
 impl Ledger {

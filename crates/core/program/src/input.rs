@@ -3,7 +3,6 @@
 mod local;
 mod name;
 mod saved_text;
-mod seen;
 
 use std::{
     fs::{self, File},
@@ -18,9 +17,8 @@ use serde::{Deserialize, Serialize};
 use self::local::FileVersion;
 pub use self::{
     local::{FileIdentity, widened},
-    name::{refused_name, shown_name, without_folders},
+    name::{refused_name, shown_name, stem_and_ending, without_folders},
     saved_text::read_saved_text,
-    seen::{SeenFiles, stem_and_ending},
 };
 use crate::{
     Sha256,
@@ -161,7 +159,7 @@ impl InputFile {
         Sha256::of_file(self, &false.into())
     }
 
-    /// Sets whether the file's [summary](InputSummary) is to have its SHA-256.
+    /// Sets whether the file's [summary](crate::InputSummary) is to have its SHA-256.
     pub fn with_checksum(self, wants_checksum: bool) -> Self {
         Self { wants_checksum, ..self }
     }
@@ -242,19 +240,6 @@ fn read_range(
     Ok(Box::new(file.take(range.end - range.start)))
 }
 
-/// What was read of one file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InputSummary {
-    /// The file's [name](InputFile::name).
-    pub name: String,
-    /// How many of its bytes were read, before decompression.
-    pub bytes: u64,
-    /// How many records those held.
-    pub records: u64,
-    /// The checksum of the whole file, before decompression, if that was [asked for](InputFile::with_checksum).
-    pub sha256: Option<Sha256>,
-}
-
 /// A module or a side input of a user's pipeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramFile {
@@ -264,25 +249,6 @@ pub struct ProgramFile {
     pub sha256: Sha256,
     /// The places of its pieces among the program's attachments.
     pub attachments: Range<usize>,
-}
-
-impl InputSummary {
-    /// For a file of which nothing was read.
-    pub fn unread(file: &InputFile) -> Self {
-        Self { name: file.name.clone(), bytes: 0, records: 0, sha256: None }
-    }
-
-    /// The same, under its [`shown_name`].
-    pub fn shown(&self) -> Self {
-        Self { name: shown_name(&self.name), ..*self }
-    }
-
-    /// Adds what was read in another slice or share of the same file.
-    pub fn add(&mut self, other: &Self) {
-        self.bytes += other.bytes;
-        self.records += other.records;
-        self.sha256 = self.sha256.or(other.sha256);
-    }
 }
 
 /// Why an input could not be cut into parts.

@@ -12,12 +12,15 @@
 mod checksum;
 mod cut;
 mod division;
+mod fingerprint;
 mod input;
 mod parallel;
 mod preemption;
 mod program;
+mod repeats;
 mod scratch;
 mod seal;
+mod summary;
 mod tally;
 pub mod text;
 
@@ -25,15 +28,18 @@ pub use checksum::{PartialSha256, Sha256};
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
+pub use fingerprint::{Fingerprint, Fingerprinter};
 pub use input::widened;
 pub use input::{
-    CutError, FileIdentity, InputFile, InputSummary, ProgramFile, SeenFiles, read_saved_text, refused_name,
-    shown_name, stem_and_ending, without_folders,
+    CutError, FileIdentity, InputFile, ProgramFile, read_saved_text, refused_name, shown_name,
+    stem_and_ending, without_folders,
 };
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};
+pub use repeats::SeenFiles;
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
+pub use summary::InputSummary;
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};
 pub use text::decoder_slots::{DECODER_BYTES_MAX, DECODERS_MAX};

@@ -24,7 +24,7 @@ use memchr::{memchr, memchr3};
 
 use self::blanks::{HeldBlanks, is_blank};
 pub use self::{bam::BamQualities, contents::InputContents};
-use crate::{CutError, InputSummary};
+use crate::{CutError, Fingerprinter, InputSummary};
 
 /// Editors on Windows begin a file with it, and `cat` then leaves it between records.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -75,11 +75,11 @@ pub fn read_records(
     only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
-    let mut parser =
-        Parser { contents, line: 1, is_line_ended: true, blanks: HeldBlanks::default(), records };
+    let (blanks, fingerprint) = Default::default();
+    let mut parser = Parser { contents, line: 1, is_line_ended: true, blanks, fingerprint, records };
     let count = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);
-    Ok(parser.contents.summary(count))
+    Ok(parser.contents.summary(count).fingerprinted(parser.fingerprint))
 }
 
 struct Parser<'a, R> {
@@ -89,6 +89,7 @@ struct Parser<'a, R> {
     /// Whether the last line that `read_line` took had its line end.
     is_line_ended: bool,
     blanks: HeldBlanks,
+    fingerprint: Fingerprinter,
     records: &'a mut R,
 }
 
@@ -169,8 +170,10 @@ impl<R: Records> Parser<'_, R> {
         let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
         let (mut rest, mut lines, mut outcome) = (buffer, 0, Ok(()));
         while outcome.is_ok()
+            && let before = rest
             && let Some([header, bases]) = split_off_fasta_record(&mut rest)
         {
+            self.fingerprint.add_read(&before[..before.len() - rest.len()]);
             outcome = (self.records.text(Line::Header, header).map(|()| lines += 1))
                 .and_then(|()| self.records.text(Line::Sequence, bases).map(|()| lines += 1))
                 .and_then(|()| self.records.end_record());
@@ -201,8 +204,10 @@ impl<R: Records> Parser<'_, R> {
         let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
         let (mut rest, mut records, mut outcome) = (buffer, 0, Ok(()));
         while outcome.is_ok()
+            && let before = rest
             && let Some([header, bases, separator, qualities]) = split_off_fastq_record(&mut rest)
         {
+            self.fingerprint.add_read(&before[..before.len() - rest.len()]);
             outcome = (self.records.text(Line::Header, header))
                 .and_then(|()| self.records.text(Line::Sequence, bases))
                 .and_then(|()| self.records.text(Line::Separator, separator))
@@ -236,6 +241,7 @@ impl<R: Records> Parser<'_, R> {
     }
 
     fn end_record(&mut self) -> Result<(), CutError> {
+        self.fingerprint.end_record();
         self.records.end_record().map_err(|stop| self.stopped(stop))
     }
 
@@ -268,13 +274,16 @@ impl<R: Records> Parser<'_, R> {
     /// Passes a line on if it has a `kind`, and returns its length. Both leave out its end, and any blanks before that.
     #[inline(always)]
     fn read_line(&mut self, kind: Option<Line>) -> Result<u64, CutError> {
-        self.take_line(kind, R::text)
+        self.take_line(kind, |records, fingerprint, line, text| {
+            fingerprint.update_line(line, text);
+            records.text(line, text)
+        })
     }
 
     /// A header within a comment is refused, since its sequence would run on from the one before.
     #[cold]
     fn skip_comment(&mut self) -> Result<u64, CutError> {
-        self.take_line(Some(Line::Header), |_, _, text| match text.contains(&b'>') {
+        self.take_line(Some(Line::Header), |_, _, _, text| match text.contains(&b'>') {
             true => Err(StopReading::Refused(junk::HEADER_IN_COMMENT.into())),
             false => Ok(()),
         })
@@ -284,7 +293,7 @@ impl<R: Records> Parser<'_, R> {
     fn take_line(
         &mut self,
         kind: Option<Line>,
-        pass_on: impl Fn(&mut R, Line, &[u8]) -> Result<(), StopReading>,
+        pass_on: impl Fn(&mut R, &mut Fingerprinter, Line, &[u8]) -> Result<(), StopReading>,
     ) -> Result<u64, CutError> {
         let mut length = 0;
         self.is_line_ended = false;
@@ -297,7 +306,7 @@ impl<R: Records> Parser<'_, R> {
                 let Some(kind) = kind else { return Ok(()) };
                 match junk::find(kind, text) {
                     Some(cause) => Err(StopReading::Refused(cause)),
-                    None => pass_on(self.records, kind, text),
+                    None => pass_on(self.records, &mut self.fingerprint, kind, text),
                 }
             });
             let used = fragment.len() + usize::from(end.is_some());

@@ -63,10 +63,18 @@ impl Receipt {
     pub const FORMAT: u64 = 2;
     /// The format of one that has.
     pub const FORMAT_WITH_ANCESTORS: u64 = 3;
+    /// The format of one whose inputs have fingerprints, with ancestors or without.
+    pub const FORMAT_WITH_FINGERPRINTS: u64 = 4;
 
-    /// The format of a receipt with these ancestors.
-    pub fn format_for(ancestors: &[Ancestor]) -> u64 {
-        if ancestors.is_empty() { Self::FORMAT } else { Self::FORMAT_WITH_ANCESTORS }
+    /// The format of a receipt with these inputs and ancestors.
+    pub fn format_for(inputs: &[InputSummary], ancestors: &[Ancestor]) -> u64 {
+        if inputs.iter().any(|file| !file.fingerprints.is_empty()) {
+            Self::FORMAT_WITH_FINGERPRINTS
+        } else if ancestors.is_empty() {
+            Self::FORMAT
+        } else {
+            Self::FORMAT_WITH_ANCESTORS
+        }
     }
 
     /// The names of the files that its job read: the inputs, then the modules and side inputs.
@@ -309,7 +317,7 @@ impl SignedReceipt {
         }
         let signed = match serde_json::from_slice::<Versioned>(bytes)?.format {
             None => format_1::decode(bytes, pinned)?,
-            Some(Receipt::FORMAT | Receipt::FORMAT_WITH_ANCESTORS) => {
+            Some(Receipt::FORMAT..=Receipt::FORMAT_WITH_FINGERPRINTS) => {
                 let signed: Self = decode_canonical(bytes)?;
                 signed.verify(pinned).map(|()| signed)?
             }

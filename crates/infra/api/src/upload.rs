@@ -115,6 +115,16 @@ pub struct KeyUse {
     pub submitted_input: Option<Hash>,
 }
 
+impl KeyUse {
+    /// The refusal of a key whose job is not known to have been [read as today](Self::read_as_today).
+    pub fn may_be_misread(job: JobId) -> Problem {
+        Cause::Conflict.because(format!(
+            "this key already made job {job}, whose files an earlier release may have misread. If you know its result to be right, use \
+             `assay job wait {job}`. To run it again, choose another key, or delete that job"
+        ))
+    }
+}
+
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Extension {

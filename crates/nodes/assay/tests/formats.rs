@@ -247,7 +247,10 @@ fn resume(archive: &Path) -> Result<()> {
     }
     let first = grid.status("first")?;
     let reused = grid.run(&format!("{SUBMIT} --k 21 --key first reads.fq")).unwrap_err();
-    assert!(reused.to_string().contains("this key was used"), "{reused}");
+    assert!(reused.to_string().contains(&format!("job {}", first.id)), "{reused}");
+    let is_doubted =
+        ["0.3.0", "0.4.0", "0.5.0", "0.6.0"].iter().any(|it| archive.parent().unwrap().ends_with(it));
+    assert_eq!(reused.to_string().contains("may have misread"), is_doubted, "{reused}");
 
     // The old worker has only its folder to go by, and the new one only the old invitation.
     assert!(!grid.status("second")?.phase.is_final());

@@ -283,11 +283,7 @@ impl Client {
         job: JobId,
         source: &assay_api::AnnouncedSource,
     ) -> Result<(), Error> {
-        match self.post(&format!("/v1/uploads/{job}/announce"), source).await {
-            // A grid of release 0.3.0. If it is the upload that is gone, the next request says so.
-            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        self.post(&format!("/v1/uploads/{job}/announce"), source).await
     }
 
     /// Records that one source of an upload has finished.
@@ -567,12 +563,8 @@ impl Client {
         &self,
         change: impl FnOnce(Self) -> F,
     ) -> Result<T, Error> {
-        let tag = match self.get("/v1/edits").await {
-            Ok(Edits { mark }) => Some(EditTag { seen: mark, nonce: rand::random() }),
-            // A grid of release 0.3.0.
-            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => None,
-            Err(error) => return Err(error),
-        };
+        let Edits { mark } = self.get("/v1/edits").await?;
+        let tag = Some(EditTag { seen: mark, nonce: rand::random() });
         change(Self { tag, ..self.clone() }).await
     }
 

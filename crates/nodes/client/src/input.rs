@@ -101,14 +101,6 @@ impl InputSource {
         }
     }
 
-    /// Puts what `change` makes of each pipe in its place.
-    pub(crate) fn change_pipes(&mut self, change: impl Fn(&InputFile) -> InputFile) {
-        let Self::Files(files) = self else { return };
-        for pipe in files.iter_mut().filter(|file| file.bytes.is_none()) {
-            pipe.file = change(&pipe.file);
-        }
-    }
-
     /// Whether some of it is gone once it has been read.
     pub(crate) fn has_pipes(&self) -> bool {
         self.local_files().iter().any(|file| file.bytes.is_none())

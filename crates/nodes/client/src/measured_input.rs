@@ -12,6 +12,14 @@ pub(crate) enum MeasuredInput<'a> {
 }
 
 impl MeasuredInput<'_> {
+    /// The files that this machine reads.
+    pub fn local_files(&self) -> &[LocalFile] {
+        match self {
+            Self::Files(files) => files,
+            Self::Urls(..) => &[],
+        }
+    }
+
     pub fn file_list(&self) -> Result<assay_api::FileList, Error> {
         Ok(match self {
             Self::Files(files) => Submission::file_list(files.iter().flat_map(LocalFile::names))?,

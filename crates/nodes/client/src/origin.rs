@@ -3,8 +3,6 @@
 //! Nobody signs it. It shows damage, and stops mistakes such as adding the same reads twice, but proves nothing to a
 //! stranger, who can check the parents' receipts and merge them again.
 
-pub(crate) mod overlap;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
@@ -15,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{RECEIPT_FILE, RemainingRisk};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
-use assay_program::{InputSummary, without_folders};
+use assay_program::{InputSummary, SeenFiles, without_folders};
 use assay_tidewater::{Machine, MergeRule, Params};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -180,7 +178,7 @@ fn check_reads_are_distinct(inputs: &[MergeInput]) -> anyhow::Result<()> {
             }
         }
     }
-    if let Some((file, places)) = overlap::shared_file(inputs.iter().map(MergeInput::files)) {
+    if let Some((file, places)) = SeenFiles::shared_by(inputs.iter().map(MergeInput::files)) {
         return refuse(places, file.shown().name);
     }
     let adds_counts = inputs.iter().filter(|input| !input.is_empty).count() > 1;

@@ -1,30 +1,21 @@
 //! A file that is given twice would be counted twice. Overlapping patterns do that unnoticed, so it is refused unless
 //! the user says that it is meant.
 //!
-//! Paths to one file are found before anything is uploaded. A pipe can be told only by its checksum, once it is read.
-//! A coordinator compares the files of several sources.
-
-mod compressed;
-mod pipes;
-mod spellings;
+//! One file that is named twice is found before anything is uploaded. Any other repeat is found once it has been read, by
+//! [`SeenFiles`]. A coordinator compares the files of several sources in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{bail, ensure};
-use assay_api::DatasetContents;
-use assay_program::{InputSummary, SeenFiles};
+use assay_api::{DatasetContents, notary::RESULT_SCHEME};
+use assay_program::{InputFile, InputSummary, SeenFiles};
 use indicatif::ProgressBar;
-use percent_encoding::percent_decode_str;
 
-pub(crate) use self::{
-    pipes::{PipeWatch, SheetWatch},
-    spellings::{check_objects, check_spellings},
-};
 use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
 const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
-/// Refuses two paths that lead to one file, or to a file and its compressed copy.
+/// Refuses two paths that lead to one file.
 pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
     let mut of_results = BTreeSet::new();
     for file in
@@ -40,11 +31,7 @@ pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
             Some(first) => bail!("{first} is given more than once, also as {}. {ADVICE}", file.name),
         }
     }
-    compressed::check_copies(files.iter().filter(|file| is_on_disk(file)).map(LocalFile::input_file))
-}
-
-fn is_on_disk(file: &LocalFile) -> bool {
-    file.bytes.is_some() && !file.is_streamed()
+    Ok(())
 }
 
 /// Refuses an input that names a file twice.
@@ -58,54 +45,76 @@ pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
     }
 }
 
-/// Refuses a pipe that brought the bytes of another input, and two URLs that did so and may well be of one object.
-/// Two files that are known to be distinct may well have equal
-/// contents, so those draw a warning.
-pub(crate) fn check_contents(
-    input: &MeasuredInput,
-    read: &[InputSummary],
-    progress: &ProgressBar,
-) -> anyhow::Result<()> {
-    let is_pipe = |at: usize| matches!(input, MeasuredInput::Files(files) if files[at].bytes.is_none());
-    let was_compared = |at: usize| matches!(input, MeasuredInput::Files(files) if is_on_disk(&files[at]));
-    let (mut seen, mut stems, mut is_warned) = (BTreeMap::new(), SeenFiles::default(), false);
-    for (at, file) in read.iter().enumerate().filter(|(_, file)| file.records > 0) {
-        if let Some((first, copy)) = stems.add_by_stem(at, file)
-            && !(was_compared(first) && was_compared(at))
-        {
-            bail!(
-                "{} and {} seem to be one file, which is given more than once. {ADVICE}",
-                copy.name,
-                file.name
-            );
-        }
-        let Some(first) = file.sha256.and_then(|sha256| seen.insert(sha256, at)) else { continue };
-        let equal = format!("{} and {} have the same contents", read[first].name, file.name);
-        if is_pipe(first) || is_pipe(at) || is_one_object(&read[first].name, &file.name) {
-            bail!("{equal}, so one file is given more than once. {ADVICE}");
-        }
-        if !std::mem::replace(&mut is_warned, true) {
-            warn(progress, &format!("{equal}, and each is counted"));
-        }
-    }
-    Ok(())
+/// The files that one command has read so far, for one job or for the samples of a sheet.
+#[derive(Clone, Default)]
+pub(crate) struct FilesRead(Vec<(InputSummary, Place)>);
+
+/// Where a file was read. Two names of one kind of place are two files, but nothing is known of a pipe or a web address.
+#[derive(Clone)]
+enum Place {
+    Disk(InputFile),
+    Store,
+    Unknown,
 }
 
-/// Whether two names differ only as those of one object do: in their queries, hosts or escapes, or as a bucket's key from its URL.
-fn is_one_object(one: &str, other: &str) -> bool {
-    let path = |url: &str| {
-        let (_, rest) = url.split_once("://")?;
-        Some(percent_decode_str(&rest[rest.find('/')?..]).decode_utf8_lossy().into_owned())
-    };
-    let is_key_of = |key: &str, url: &str| {
-        key.starts_with("s3://")
-            && url.starts_with("http")
-            && path(url).zip(path(key)).is_some_and(|(url, key)| url.ends_with(&key))
-    };
-    one == other
-        || path(one).is_some() && path(one) == path(other)
-        || is_key_of(one, other)
-        || is_key_of(other, one)
+impl FilesRead {
+    /// Adds what was `read` of each of these files, or else of URLs. Datasets among the files are left to [`check_datasets`].
+    pub fn with(mut self, files: &[LocalFile], read: &[InputSummary]) -> Self {
+        for (at, summary) in read.iter().enumerate() {
+            let place = match files.get(at) {
+                Some(file) if file.dataset().is_some() => continue,
+                Some(file) if file.is_streamed() => Place::Store,
+                Some(file) if file.bytes.is_some() => Place::Disk(file.input_file().clone()),
+                None if [RESULT_SCHEME, "s3://"].iter().any(|it| summary.name.starts_with(it)) => {
+                    Place::Store
+                }
+                _ => Place::Unknown,
+            };
+            self.0.push((summary.clone(), place));
+        }
+        self
+    }
+
+    /// Adds what was read, and refuses it if it repeats any file. Distinct files may well have equal bytes, as the outputs of two
+    /// tasks do, so those only draw a warning.
+    pub fn check(
+        self,
+        files: &[LocalFile],
+        read: &[InputSummary],
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Self> {
+        for archive in read {
+            let distinct = BTreeSet::from_iter(&archive.fingerprints).len();
+            let name = &archive.name;
+            ensure!(
+                distinct == archive.fingerprints.len(),
+                "a file within {name} is given more than once. {ADVICE}"
+            );
+        }
+        let (checked, all) = (self.0.len(), self.with(files, read));
+        let (mut seen, mut is_warned) = (SeenFiles::default(), false);
+        for (at, new @ (file, _)) in all.0.iter().enumerate() {
+            let Some((first, other)) = seen.add(at, file).filter(|_| at >= checked) else { continue };
+            let equal = format!("{} and {} have the same contents", other.name, file.name);
+            ensure!(are_twins(&all.0[first], new)?, "{equal}, so one file is given more than once. {ADVICE}");
+            if !std::mem::replace(&mut is_warned, true) {
+                warn(progress, &format!("{equal}, and each is counted"));
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// Whether two files with the same records are known to be distinct, and neither is the other in another packing.
+fn are_twins(one: &(InputSummary, Place), other: &(InputSummary, Place)) -> anyhow::Result<bool> {
+    let checksums = one.0.sha256.zip(other.0.sha256);
+    Ok(one.0.bytes == other.0.bytes
+        && match (&one.1, &other.1, checksums) {
+            (Place::Unknown, ..) | (_, Place::Unknown, _) => false,
+            (.., Some((one, other))) => one == other,
+            (Place::Disk(one), Place::Disk(other), None) => one.sha256()? == other.sha256()?,
+            (.., None) => true,
+        })
 }
 
 /// The grid reads a dataset's parts only once for a job, so `--allow-repeats` is no advice here.
@@ -122,7 +131,7 @@ pub(crate) fn check_included(datasets: &[DatasetContents]) -> anyhow::Result<()>
 
 /// Refuses a file that is in two of a job's datasets, or in one of them and among the `uploaded`.
 pub(crate) fn check_datasets(datasets: &[&DatasetContents], uploaded: &[InputSummary]) -> anyhow::Result<()> {
-    match crate::origin::overlap::shared_file(datasets.iter().map(|it| &it.files[..]).chain([uploaded])) {
+    match SeenFiles::shared_by(datasets.iter().map(|it| &it.files[..]).chain([uploaded])) {
         Some((file, [first, _])) => {
             bail!(
                 "{} is given more than once: dataset {} has it. {ADVICE}",
@@ -131,21 +140,5 @@ pub(crate) fn check_datasets(datasets: &[&DatasetContents], uploaded: &[InputSum
             )
         }
         None => Ok(()),
-    }
-}
-
-#[test]
-fn two_names_of_one_object_are_told_from_two_objects() {
-    for url in ["https://host/lab/run/a%20b.fq", "https://lab.host/run/a b.fq", "s3://mirror/run/a b.fq"] {
-        assert!(
-            is_one_object("s3://lab/run/a b.fq", url) && is_one_object(url, "s3://lab/run/a b.fq"),
-            "{url}"
-        );
-    }
-    assert!(is_one_object("http://host/%61.fq", "https://HOST:443/a.fq"));
-    for (one, other) in
-        [("a.fq", "b.fq"), ("s3://lab/a.fq", "s3://lab/old/a.fq"), ("https://host/1/a", "https://host/2/a")]
-    {
-        assert!(!is_one_object(one, other), "{one}");
     }
 }

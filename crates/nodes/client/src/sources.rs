@@ -19,12 +19,9 @@ use crate::{
     input::ReadOptions,
     measured_input::MeasuredInput,
     plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_cutting, declared_sample, pipes},
-    submit::is_conflict,
+    repeats::FilesRead,
     upload::{EarlyWork, Uploader},
 };
-
-/// The first version of the k-mer program whose release gave a source's parts a least size.
-const LARGER_PARTS_SINCE_VERSION: u32 = 6;
 
 impl Client {
     /// Opens an upload that has this many sources. The same key finds the same upload.
@@ -84,23 +81,11 @@ impl Client {
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
         let samples = input.samples();
         let (draft, count) = (&upload.draft, sources.len());
-        let save = |cutting| {
-            self.save_source((&upload, index, count), (&input, options), cutting, catalog, progress)
-        };
         let cutting = match declared_bases(upload.input_bytes) {
             Some(bases) => declared_cutting(draft, bases, &samples, count),
             None => plan::cutting_for_source(draft, bases(&samples), pipes(&samples), count),
         };
-        // The ledger knows a finished source by its parts. Either the release that opened the upload has cut those, or a later one.
-        if draft.program.version < LARGER_PARTS_SINCE_VERSION && pipes(&samples) == 0 {
-            match save(plan::cutting(draft, bases(&samples), 0, count)).await {
-                Err(refusal) if is_conflict(&refusal) && sources[index as usize].is_some() => {
-                    progress.reset()
-                }
-                outcome => return outcome,
-            }
-        }
-        save(cutting).await
+        self.save_source((&upload, index, count), (&input, options), cutting, catalog, progress).await
     }
 
     async fn save_source(
@@ -124,6 +109,9 @@ impl Client {
             progress,
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
+        if !options.allow_repeats {
+            FilesRead::default().check(input.local_files(), &inputs, progress)?;
+        }
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         ensure!(
             !inputs.iter().enumerate().any(|(at, read)| input.is_unsized(at) && read.records == 0),

@@ -25,11 +25,12 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
-    keys::input_version,
+    keys::OtherInput,
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
-    repeats, unpacked_size,
+    repeats::{self, FilesRead},
+    unpacked_size,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
 };
 
@@ -70,11 +71,6 @@ impl JobRequest {
     /// All the parts that the job reads, in its order.
     pub(crate) fn arrange(&self, uploaded: Vec<PieceRef>) -> Vec<PieceRef> {
         self.plan.arrange(self.datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
-    }
-
-    /// The root of all those parts, with nothing uploaded.
-    pub(crate) async fn root_of(&self, cutter: Cutter) -> anyhow::Result<Hash> {
-        Ok(PieceTable(self.arrange(cutter.names().await?)).root().0)
     }
 
     /// The grid makes this check only for the datasets that it is told of.
@@ -120,13 +116,8 @@ impl JobRequest {
     pub(crate) fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
         match self.room.declared_bytes {
             Some(_) => self.plan.cutting_for_declared(draft, &self.samples(uploaded), &uploaded.samples()),
-            None => self.undeclared_cutting(draft, uploaded),
+            None => self.plan.cutting(draft, &self.samples(uploaded)),
         }
-    }
-
-    pub(crate) fn undeclared_cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
-        self.plan
-            .cutting(draft, &Vec::from_iter(self.datasets.iter().map(sample_of).chain(uploaded.samples())))
     }
 }
 
@@ -149,23 +140,14 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<(JobId, bool)> {
-        match Box::pin(self.open_and_complete(request, catalog, progress)).await {
-            Err(refusal) if is_conflict(&refusal) => {
-                match self.job_of_same_request(request, catalog).await? {
-                    Some(job) if request.room.keep_input => {
-                        self.keep_again(request, job).await.map(|()| (job, true))
-                    }
-                    Some(job) => Ok((job, true)),
-                    None => Err(refusal),
-                }
-            }
-            outcome => outcome,
-        }
+        Box::pin(self.submit_among(request, &mut FilesRead::default(), catalog, progress)).await
     }
 
-    async fn open_and_complete(
+    /// Likewise, for a job that must not repeat the files that the command has `read` for others. Its own are added to those.
+    pub(crate) async fn submit_among(
         &self,
         request: &JobRequest,
+        read: &mut FilesRead,
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<(JobId, bool)> {
@@ -202,35 +184,41 @@ impl Client {
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
             copied_datasets: request.input.datasets().map(|it| it.dataset.id).collect(),
-            input_version: input_version(request, &draft, &measured),
             keep_input: request.room.keep_input,
-            repeats_job: None,
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
             assume_sound: request.room.assume_sound,
+            ..Default::default()
         };
         let mut opening =
             NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0, room };
-        let mut upload = self.admitted(request, &mut opening, &program, progress).await?;
+        let mut upload = match self.admitted(request, &mut opening, &program, progress).await {
+            Err(refusal) if is_conflict(&refusal) => return Err(self.naming_job(refusal, key).await),
+            upload => upload?,
+        };
         // The key may have found an upload of an earlier version of the program, whose parts only that version cuts.
         let is_as_drafted = upload.draft.program == opening.draft.program;
         let program =
             if is_as_drafted { program } else { catalog.load(&upload.draft, plan.attachments())? };
-        let mut outcome = self.complete(request, &upload, &measured, fleet, program.clone(), progress).await;
+        let mut outcome =
+            self.complete((request, read), &upload, &measured, fleet, program.clone(), progress).await;
         // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
         // Opening the upload again then finds that job.
         if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
             ensure!(!input.has_pipes(), overtaken(key, upload.id));
             upload = self.open_upload(&opening).await?;
             progress.reset();
-            outcome = self.complete(request, &upload, &measured, fleet, program, progress).await;
+            outcome = self.complete((request, read), &upload, &measured, fleet, program, progress).await;
         }
         // A pipe that ends in the middle of a record is more likely a broken download than a malformed file. And what streams from the
         // store is checked against its hash only at its end.
         let may_be_bad_transfer =
             pipes(&measured.samples()) > 0 || input.local_files().iter().any(LocalFile::is_streamed);
         match outcome {
-            Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
+            Ok(all) => {
+                *read = all;
+                Ok((upload.id, upload.submitted_input.is_some()))
+            }
             Err(error) if upload.submitted_input.is_some() => Err(error),
             Err(error) if is_malformed(&error) && !may_be_bad_transfer => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
@@ -303,23 +291,21 @@ impl Client {
         }
         if !options.allow_repeats {
             repeats::check_names(&measured)?;
-            if let (MeasuredInput::Urls(_, found), false) = (&measured, options.checksums) {
-                repeats::check_objects(&found.files)?;
-            }
         }
         set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
         Ok(measured)
     }
 
+    /// Returns what was `read` before, with the job's own files.
     async fn complete(
         &self,
-        request: &JobRequest,
+        (request, read): (&JobRequest, &FilesRead),
         upload: &Upload,
         input: &MeasuredInput<'_>,
         fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<FilesRead> {
         let JobRequest { plan, key, options, name, datasets, .. } = request;
         let declared_bases = request.room.declared_bytes.map(|bytes| bases(&[declared_sample(bytes)]));
         let samples = &if declared_bases.is_some() { UNKNOWN_SIZE.into() } else { request.samples(input) };
@@ -330,13 +316,14 @@ impl Client {
                 MeasuredInput::Files(files) => files,
                 MeasuredInput::Urls(_, found) => {
                     check_versions_known(found, key, upload.id)?;
-                    let reading = (input, program, cutting);
-                    return Box::pin(self.check_imports_alike(request, upload, reading, progress)).await;
+                    return Ok(read.clone().with(&[], &self.files_of_key(key).await?));
                 }
             };
-            let cutter = Cutter::start(program, files, cutting, *options, progress);
-            ensure!(request.root_of(cutter).await? == submitted, key_reused(key, upload.id));
-            return Ok(());
+            let (names, inputs) = Cutter::start(program, files, cutting, *options, progress).names().await?;
+            if PieceTable(request.arrange(names)).root().0 != submitted {
+                return Err(OtherInput { key: key.clone(), job: upload.id }.into());
+            }
+            return Ok(read.clone().with(files, &inputs));
         }
 
         let uploader = Uploader::new(self, upload, progress);
@@ -361,6 +348,10 @@ impl Client {
             }
             None => (saving.await?, None),
         };
+        let read = match options.allow_repeats {
+            true => FilesRead::default(),
+            false => read.clone().check(input.local_files(), &inputs, progress)?,
+        };
         let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
         let names = request.arrange(parts.iter().map(|ack| ack.body.piece).collect());
@@ -383,7 +374,8 @@ impl Client {
             program_files,
             name: name.clone(),
         };
-        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await
+        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await?;
+        Ok(read)
     }
 
     /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.
@@ -471,13 +463,6 @@ fn valid(pipeline: Pipeline) -> anyhow::Result<Pipeline> {
     Ok(pipeline)
 }
 
-fn key_reused(key: &str, job: JobId) -> Error {
-    let message = format!(
-        "the key \"{key}\" already made job {job}, from other input; choose another key, or delete that job"
-    );
-    Cause::Conflict.because(message).into()
-}
-
 /// What has been read of a pipe is gone, so the submission cannot begin again.
 fn overtaken(key: &str, job: JobId) -> String {
     format!(
@@ -500,7 +485,7 @@ pub(crate) fn is_conflict(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::Conflict)
 }
 
-fn is_refusal(outcome: &anyhow::Result<()>) -> bool {
+fn is_refusal<T>(outcome: &anyhow::Result<T>) -> bool {
     outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
 }
 

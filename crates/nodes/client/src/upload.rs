@@ -42,7 +42,6 @@ use crate::{
     measured_input::MeasuredInput,
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
     params::RECHECK_EVERY,
-    repeats::{self, PipeWatch},
 };
 
 /// A side input's pieces are 64 MiB each.
@@ -73,39 +72,35 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
-        ReadOptions { threads, checksums, allow_repeats }: ReadOptions,
+        ReadOptions { threads, checksums, .. }: ReadOptions,
         read: &ProgressBar,
     ) -> Self {
         let mut cutting = cutting.threads(threads);
         if files.iter().any(LocalFile::is_streamed) {
             cutting.slice_bytes_min = u64::MAX / 4;
         }
-        let mut files: Vec<_> = files
+        let files: Vec<_> = files
             .iter()
             .map(|file| file.counted(read).with_checksum(checksums && file.dataset().is_none()))
             .collect();
-        let pipes =
-            if checksums || allow_repeats { PipeWatch::default() } else { PipeWatch::over(&mut files) };
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
             // A job on a dataset of samples has their table, and none of their files.
             if files.is_empty() {
                 return Ok(Vec::new());
             }
-            let read = program.cut(&files, &cutting, &|place, bytes| {
+            program.cut(&files, &cutting, &|place, bytes| {
                 let part = CutPart { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
                 sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
-            })?;
-            pipes.check(&files).map(|()| read)
+            })
         });
         Self { parts, thread }
     }
 
-    /// The parts' names, with nothing uploaded.
-    pub async fn names(mut self) -> anyhow::Result<Vec<PieceRef>> {
+    /// The parts' names and what was read, with nothing uploaded.
+    pub async fn names(mut self) -> anyhow::Result<(Vec<PieceRef>, Vec<InputSummary>)> {
         let names: BTreeMap<_, _> = self.parts().map(|part| (part.place, part.name)).collect().await;
-        self.thread.await??;
-        Ok(names.into_values().collect())
+        Ok((names.into_values().collect(), self.thread.await??))
     }
 
     /// What a quota is charged for the parts and these attachments, with nothing uploaded. It stops once that is over `most`.
@@ -144,7 +139,6 @@ pub(crate) struct Uploader {
     job: JobId,
     /// Whether the program takes its records in any order, so that an import can be divided.
     is_divisible: bool,
-    is_phred_64: bool,
     notaries: NotaryPool,
     pub progress: ProgressBar,
     pub saved: SavedParts,
@@ -163,8 +157,6 @@ impl Uploader {
             client: client.clone(),
             job: upload.id,
             is_divisible: upload.draft.program.name == assay_tidewater::NAME,
-            is_phred_64: assay_tidewater::Params::from_json(&upload.draft.program.params)
-                .is_ok_and(|params| params.quality_offset == Some(64)),
             notaries,
             progress: progress.clone(),
             saved,
@@ -200,16 +192,12 @@ impl Uploader {
         cutting: CutOptions,
         options: ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        let (acks, summaries) = match input {
+        match input {
             MeasuredInput::Files(files) => {
-                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await?
+                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await
             }
-            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options.checksums).await?,
-        };
-        if !options.allow_repeats {
-            repeats::check_contents(input, &summaries, &self.progress)?;
+            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options.checksums).await,
         }
-        Ok((acks, summaries))
     }
 
     async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {

@@ -20,7 +20,6 @@ mod jobs;
 mod keys;
 mod lists;
 mod lookup;
-mod older_clients;
 mod order;
 mod public;
 mod publication;

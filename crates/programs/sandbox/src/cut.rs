@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_program::{
-    CutError, InputFile, InputSummary,
+    CutError, Fingerprinter, InputFile, InputSummary,
     text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 
@@ -166,12 +166,12 @@ impl<'a> PartCutter<'a> {
     }
 
     fn add_lines(&mut self, file: &InputFile, mut contents: InputContents) -> Result<InputSummary, CutError> {
-        let (mut lines, mut first_bytes) = (0, Vec::new());
+        let (mut lines, mut first_bytes, mut fingerprint) = (0, Vec::new(), Fingerprinter::default());
         loop {
             let (place, start) = (|| format!("line {}", lines + 1), self.part.len());
             let read = contents.reader().take(RECORD_BYTES_MAX).read_until(b'\n', &mut self.part);
             match read.map_err(|cause| contents.explain(place(), cause))? as u64 {
-                0 => return Ok(contents.summary(lines)),
+                0 => return Ok(contents.summary(lines).fingerprinted(fingerprint)),
                 _ if self.part.ends_with(b"\n") => {}
                 RECORD_BYTES_MAX => {
                     return Err(file.malformed(place(), format!("is over {RECORD_BYTES_MAX} bytes long")));
@@ -180,6 +180,7 @@ impl<'a> PartCutter<'a> {
                 _ => contents.accept_unended_line(lines + 1).map(|()| self.part.push(b'\n'))?,
             }
             let line = &self.part[start..];
+            fingerprint.update(line);
             if line.len() > HOLE.len() && memchr::memmem::find(line, &HOLE).is_some() {
                 return Err(
                     file.malformed(place(), "it has a block of zeros: the file is unfinished or damaged")
@@ -200,15 +201,16 @@ impl<'a> PartCutter<'a> {
         mut contents: InputContents,
         record_bytes: u64,
     ) -> Result<InputSummary, CutError> {
-        let mut records = 0;
+        let (mut records, mut fingerprint) = (0, Fingerprinter::default());
         loop {
             let place = |records| format!("record {}", records + 1);
             let wanted = ((self.part_bytes - self.part.len()) as u64).next_multiple_of(record_bytes);
             let read = contents.reader().take(wanted).read_to_end(&mut self.part);
             let bytes = read.map_err(|cause| contents.explain(place(records), cause))? as u64;
+            fingerprint.update(&self.part[self.part.len() - bytes as usize..]);
             records += bytes / record_bytes;
             match (bytes, bytes % record_bytes) {
-                (0, _) => return Ok(contents.summary(records)),
+                (0, _) => return Ok(contents.summary(records).fingerprinted(fingerprint)),
                 (_, 0) => self.end_record().map_err(CutError::Emit)?,
                 (_, torn) => {
                     let cause = format!("ends after {torn} of its {record_bytes} bytes");

@@ -13,7 +13,8 @@ use std::{
 use assay_commitment::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
 use assay_program::{
-    Catalog, CutError, CutOptions, Fault, InputFile, Program, Scratch, Sink, Workspace, in_parallel,
+    Catalog, CutError, CutOptions, Fault, InputFile, InputSummary, Program, Scratch, Sink, Workspace,
+    in_parallel,
 };
 
 use crate::UserPipeline;
@@ -58,7 +59,7 @@ pub fn reference(
     files: &[InputFile],
     out: &Path,
     threads: usize,
-) -> Result<Listing, ReferenceError> {
+) -> Result<(Listing, Vec<InputSummary>), ReferenceError> {
     fs::create_dir_all(out)?;
     if fs::read_dir(out)?.next().is_some() {
         return Err(ReferenceError::NotEmpty(out.into()));
@@ -72,13 +73,14 @@ pub fn reference(
             Ok(run.input_paths(task).try_for_each(fs::remove_file)?)
         })?;
     }
-    Ok(run.publish(out)?)
+    Ok((run.publish(out)?, run.inputs))
 }
 
 /// A job whose parts and pieces are files in one folder.
 pub(crate) struct LocalRun<'a> {
     pub program: Arc<dyn Program>,
     pub pipeline: Pipeline,
+    inputs: Vec<InputSummary>,
     disk: PieceFolder<'a>,
 }
 
@@ -97,10 +99,10 @@ impl<'a> LocalRun<'a> {
             sizes.push(part.len() as u64);
             fs::write(disk.part(sizes.len() as u32 - 1), part)
         };
-        catalog.load(draft, attachments)?.cut(files, &CutOptions::new(*part_bytes), &keep)?;
+        let inputs = catalog.load(draft, attachments)?.cut(files, &CutOptions::new(*part_bytes), &keep)?;
         let pipeline = user.with_parts(&sizes.into_inner().unwrap());
         pipeline.validate()?;
-        Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
+        Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, inputs, disk })
     }
 
     /// Does `work` for every task of a stage, and names the task if it fails.

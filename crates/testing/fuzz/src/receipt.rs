@@ -36,7 +36,12 @@ static GENUINE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
             job: JOB,
             root: Hash([1; 32]),
             listing: PieceRef::of(&Listing::new(files.clone()).encode()),
-            inputs: vec![InputSummary { name: "reads.fq".into(), bytes: 1000, records: 3, sha256: None }],
+            inputs: vec![InputSummary {
+                name: "reads.fq".into(),
+                bytes: 1000,
+                records: 3,
+                ..Default::default()
+            }],
             input_root: Hash([2; 32]),
             stages: StageProof::of(&pipeline),
             risk: RemainingRisk::of(&pipeline),

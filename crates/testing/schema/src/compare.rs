@@ -59,6 +59,14 @@ impl<'a> Comparison<'a> {
 
     fn members(&mut self, owner: &str, old: &'a Member, new: &'a Member) -> Result<(), String> {
         let changed = || format!("{owner}::{} was {}, and is now {}", new.name, old.shape, new.shape);
+        // An option is encoded as an enum of two variants, so it may become one that has more.
+        if let (Some(inner), Some(wider)) = (old.shape.strip_prefix("option "), self.new.0.get(&new.shape))
+            && let [none, some, more @ ..] = &wider.members[..]
+            && (wider.is_enum, &*none.shape, &*some.shape) == (true, "unit", inner)
+        {
+            self.added.extend(more.iter().map(|variant| format!("{}::{}", new.shape, variant.name)));
+            return Ok(());
+        }
         if old.shape.split(' ').count() != new.shape.split(' ').count() {
             return Err(changed());
         }

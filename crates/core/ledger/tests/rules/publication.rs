@@ -32,7 +32,7 @@ fn a_published_result_neither_expires_nor_can_be_deleted_until_it_is_unpublished
 #[test]
 fn a_result_whose_receipt_has_a_urls_query_is_not_published() {
     let name = "https://host/reads?token=secret".into();
-    let file = assay_program::InputSummary { name, bytes: 0, records: 0, sha256: None };
+    let file = assay_program::InputSummary { name, bytes: 0, records: 0, ..Default::default() };
     let mut grid = Grid::running_on(pipeline(ProofMethod::NextSeal, ProofMethod::Seal), vec![file]);
     grid.answer(0, FIRST, TRUTH);
     grid.answer(1, LAST, TRUTH);

@@ -18,7 +18,7 @@ impl Grid {
 
     fn submit_reading(&mut self, job: u64, inputs: &[u64], sides: &[u64]) {
         let name = |parent: &u64| format!("job:{}/file", JobId(*parent));
-        let input = |parent| InputSummary { name: name(parent), bytes: 1, records: 1, sha256: None };
+        let input = |parent| InputSummary { name: name(parent), bytes: 1, records: 1, ..Default::default() };
         let side = |parent| ProgramFile { name: name(parent), sha256: Sha256::of(b""), attachments: 0..0 };
         let submission = Submission {
             inputs: inputs.iter().map(input).collect(),
@@ -164,8 +164,12 @@ fn a_parent_that_ran_during_its_childs_upload_is_known_from_format_5_on() {
         let shuffled = std::mem::replace(&mut grid.pipeline, plain);
         grid.run(2, 0);
 
-        let file =
-            InputSummary { name: format!("job:{}/file", JobId(2)), bytes: 1, records: 1, sha256: None };
+        let file = InputSummary {
+            name: format!("job:{}/file", JobId(2)),
+            bytes: 1,
+            records: 1,
+            ..Default::default()
+        };
         let bare = Submission::bare(JobId(1), shuffled, Vec::new(), AuditPolicy::Weighted);
         let submission = Submission { inputs: vec![file], ..bare };
         assert_eq!(grid.ledger.overlooked_parent(&submission).is_some(), root.is_none());
@@ -182,7 +186,7 @@ fn records_that_have_filled_their_share_of_the_ledger_leave_room_only_for_jobs_w
             name: format!("job:{}/f", JobId(parent)),
             bytes: 1,
             records: 1,
-            sha256: None,
+            ..Default::default()
         };
         let bare = Submission::bare(JobId(99), grid.pipeline.clone(), Vec::new(), AuditPolicy::Weighted);
         grid.ledger

@@ -29,7 +29,7 @@ impl Grid {
 
     fn submit_files(&mut self, job: u64, files: usize, name_bytes: usize) -> Outcome {
         self.open(job);
-        let file = InputSummary { name: "x".repeat(name_bytes), bytes: 0, records: 0, sha256: None };
+        let file = InputSummary { name: "x".repeat(name_bytes), bytes: 0, records: 0, ..Default::default() };
         let bare = Submission::bare(JobId(job), self.pipeline.clone(), Vec::new(), AuditPolicy::Weighted);
         self.apply(Command::Submit(Submission { inputs: vec![file; files], ..bare }.into()))
     }

@@ -39,6 +39,21 @@ pub fn refused_name(name: &str) -> String {
     shown_name(name)
 }
 
+const COMPRESSED_ENDINGS: [&str; 11] =
+    ["gz", "gzip", "bgz", "bgzf", "bgzip", "zst", "zstd", "xz", "bz", "bz2", "bzip2"];
+
+/// A file's name without its folder and its compressor's ending, and that ending, if any. `run/a.fq.gz` gives `a.fq` and `gz`.
+pub fn stem_and_ending(name: &str) -> (&std::ffi::OsStr, &std::ffi::OsStr) {
+    let path = std::path::Path::new(name);
+    match path
+        .extension()
+        .filter(|ending| COMPRESSED_ENDINGS.iter().any(|it| ending.eq_ignore_ascii_case(it)))
+    {
+        Some(ending) => (path.file_stem().unwrap_or_default(), ending),
+        None => (path.file_name().unwrap_or_default(), Default::default()),
+    }
+}
+
 #[test]
 fn a_refused_name_has_no_password_however_it_was_mistyped() {
     for start in

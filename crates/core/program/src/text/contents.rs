@@ -101,15 +101,17 @@ impl<'a> InputContents<'a> {
         // An archive that has a slot must not wait for a second.
         let slots =
             self.slots.clone().filter(|_| !self.compression().is_some_and(Compression::has_large_window));
-        let mut records = 0;
+        let (mut records, mut fingerprints) = (0, Vec::new());
         loop {
             match require_wanted(self.stop).and_then(|()| members.next()) {
                 Ok(Some(member)) => {
                     let contents =
                         InputContents::whole(&member, decode_single, self.reads_ahead, slots.clone())?;
-                    records += read(InputContents { stop: self.stop, ..contents })?.records;
+                    let member = read(InputContents { stop: self.stop, ..contents })?;
+                    records += member.records;
+                    fingerprints.extend(member.fingerprints);
                 }
-                Ok(None) => return Ok(self.summary(records)),
+                Ok(None) => return Ok(InputSummary { fingerprints, ..self.summary(records) }),
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
                 Err(cause) => return Err(self.explain("as an archive".into(), cause)),
             }
@@ -266,7 +268,7 @@ impl<'a> InputContents<'a> {
     /// Describes what was read. Call it at the end. The size is that before decompression.
     pub fn summary(&self, records: u64) -> InputSummary {
         let (bytes, sha256) = (self.raw.bytes.load(Relaxed), self.raw.sha256.get().copied());
-        InputSummary { name: self.file.name.clone(), bytes, records, sha256 }
+        InputSummary { bytes, records, sha256, ..InputSummary::unread(self.file) }
     }
 }
 

@@ -77,7 +77,8 @@ pub(super) fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<SignedRecei
 
 impl From<Receipt1> for Receipt {
     fn from(old: Receipt1) -> Self {
-        let input = |Input { name, bytes, records }| InputSummary { name, bytes, records, sha256: None };
+        let input =
+            |Input { name, bytes, records }| InputSummary { name, bytes, records, ..Default::default() };
         let evidence = |Conviction { worker, job, stage, task, caught_by, at, lie, truth, .. }| Evidence {
             worker,
             job,

@@ -2,7 +2,6 @@
 
 mod costs;
 mod false_replies;
-mod older_readers;
 mod replies;
 mod results;
 mod resuming;

@@ -174,14 +174,6 @@ fn an_import_judges_the_encoding_by_the_whole_object_or_takes_it_as_stated() {
     assert_eq!(root("s3://lab/late.fq").unwrap(), reads.root);
 }
 
-/// Asks for a capability to add to an open upload, as the client of release 0.5.0 does.
-pub fn take_up_as_0_5_0(cluster: &Cluster, upload: impl std::fmt::Display) {
-    let manifest = cluster.manifest();
-    let request = reqwest::Client::new().get(format!("{}/v1/uploads/{upload}/sources", manifest.api[0]));
-    let request = request.bearer_auth(&manifest.token).header("user-agent", "assay/0.5.0");
-    assay_lab::waiting::block_on(async { request.send().await }).unwrap().error_for_status().unwrap();
-}
-
 /// A way to the coordinator on which our client calls itself `release`, and says `instead` where it means `text`, which is as long.
 pub fn api_as(cluster: &Cluster, release: &str, (text, instead): (&str, &str)) -> String {
     use std::net::{Shutdown, TcpListener, TcpStream};

@@ -24,7 +24,7 @@ use crate::{
     InputSource, Rejection, Selection,
     input::set_length,
     origin::{Ancestry, Origin},
-    repeats::PipeWatch,
+    repeats::FilesRead,
     staging::Staging,
     verify::KmerResultChecker,
     verify_selection,
@@ -159,9 +159,7 @@ impl Reference {
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));
-        let mut files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
-        let pipes =
-            if self.repeats.allow_repeats { PipeWatch::default() } else { PipeWatch::over(&mut files) };
+        let (local, files) = (&files, Vec::from_iter(files.iter().map(|file| file.counted(&bar))));
         let threads = super::threads::count(self.threads);
         let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
@@ -169,23 +167,26 @@ impl Reference {
         let cannot_write = || format!("cannot write the result to {}", self.out.display());
         let staging = Staging::create(&self.out, &[]).with_context(cannot_write)?;
         let outcome = match user {
-            Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &staging.dir, threads)
-                .map(|listing| (listing.hash(), None))
-                .map_err(anyhow::Error::from),
+            Some(ref user) => {
+                assay_sandbox::reference(&verbose_sandbox(), user, &files, &staging.dir, threads)
+                    .map(|(listing, inputs)| (listing.hash(), inputs))
+                    .map_err(anyhow::Error::from)
+            }
             None => {
                 // Checksums take time, and only a result that has every k-mer can go into a sum.
                 let is_summable = params.min_count == 1;
                 let files = Vec::from_iter(files.iter().map(|file| file.clone().with_checksum(is_summable)));
                 assay_tidewater::reference_with_inputs(&files, params, &staging.dir, machine)
-                    .map(|(root, inputs)| (root, Some(inputs)))
                     .map_err(anyhow::Error::from)
             }
         };
         bar.finish_and_clear();
-        let (root, counted_files) = outcome?;
-        pipes.check(&files)?;
+        let (root, inputs) = outcome?;
+        if !self.repeats.allow_repeats {
+            FilesRead::default().check(local, &inputs, &bar)?;
+        }
         // The result's own files do not record this, and a merge must know it.
-        if let Some(inputs) = counted_files {
+        if user.is_none() {
             let ancestry = Ancestry::counted(params.min_quality.into()).of_files(inputs);
             Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
         }

@@ -23,7 +23,7 @@ use super::{
     wait::{ensure_finalized, wait},
 };
 use crate::{
-    Client, JobPlanner, JobRequest, RoomOptions, TidewaterPlanner, UnfinishedUpload, repeats::SheetWatch,
+    Client, JobPlanner, JobRequest, RoomOptions, TidewaterPlanner, UnfinishedUpload, repeats::FilesRead,
     submit::is_outage,
 };
 
@@ -90,8 +90,6 @@ struct Identity {
     name: Option<String>,
     /// What to advise if its upload is cut off.
     resume: String,
-    /// For a sample, the sheet's input, which its pipes must not repeat.
-    among: Option<SheetWatch>,
 }
 
 impl Submit {
@@ -110,9 +108,17 @@ impl Submit {
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let identity = Identity { key, name: self.name.clone(), resume, among: None };
-        let (client, id, is_earlier) =
-            self.upload(grid, catalog, self.kmer_planner()?, &self.sheet, &self.files, identity).await?;
+        let identity = Identity { key, name: self.name.clone(), resume };
+        let (client, id, is_earlier) = self
+            .upload(
+                grid,
+                catalog,
+                self.kmer_planner()?,
+                &self.sheet,
+                &self.files,
+                (identity, &mut FilesRead::default()),
+            )
+            .await?;
         if is_earlier {
             eprintln!("{}", fate_of_earlier(&client, id).await);
         } else if self.wait {
@@ -134,14 +140,11 @@ impl Submit {
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
-        Identity { key, name, resume, among }: Identity,
+        (Identity { key, name, resume }, read): (Identity, &mut FilesRead),
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
-        let mut input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
-        if let Some(watch) = among.filter(|_| !self.read_args.repeats.allow_repeats) {
-            input.change_pipes(|pipe| watch.over(pipe));
-        }
+        let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();
@@ -170,7 +173,8 @@ impl Submit {
             },
             bytes_bar("uploading"),
         );
-        let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
+        let submitted =
+            interruptible(Box::pin(client.submit_among(&request, read, catalog, &bar)), &resume).await;
         bar.finish_and_clear();
         let (id, is_earlier) = submitted.map_err(|error| match error.downcast_ref() {
             Some(UnfinishedUpload { id, .. }) => anyhow!(

@@ -14,7 +14,7 @@ use std::{
 };
 
 use assay_api::{
-    Cause, ClusterStatus, Problem,
+    Cause, Problem,
     notary::{
         IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, Measured, RemoteFile,
         SERVER_WAIT_MAX, import_path, in_result,
@@ -54,9 +54,6 @@ const TASKS_PER_NOTARY: usize = 16;
 const FUTILE_TRIES_MAX: u32 = 3;
 /// unless it has sent files before, and these took less than this. It may be under maintenance.
 const FUTILE_TIME_MIN: Duration = Duration::from_secs(30);
-
-/// Until this format is active, a notary may be of release 0.5.0, which would mask nearly every base of a BAM file in such a job.
-const PHRED_64_SINCE_FORMAT: u32 = 5;
 
 /// A notary has read a file, and found that its contents cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -166,12 +163,6 @@ impl Uploader {
         cutting: CutOptions,
         checksums: bool,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        anyhow::ensure!(
-            !self.is_phred_64
-                || self.client.get::<ClusterStatus>("/v1/cluster").await?.format >= PHRED_64_SINCE_FORMAT,
-            "the notaries can import with --quality-offset 64 only once the grid's upgrade is finished. Ask its operator to run \
-             `assay cluster activate`, or download the files first"
-        );
         let import = &Import {
             uploader: self,
             cutting,

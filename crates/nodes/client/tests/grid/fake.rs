@@ -241,7 +241,7 @@ pub fn receipt(key: &SecretKey) -> SignedReceipt {
         job: JOB,
         root: listing.hash,
         listing,
-        inputs: vec![InputSummary { name: "in.txt".into(), bytes: 9, records: 2, sha256: None }],
+        inputs: vec![InputSummary { name: "in.txt".into(), bytes: 9, records: 2, ..Default::default() }],
         input_root: Hash::of(b"input"),
         stages: StageProof::of(&pipeline),
         risk: RemainingRisk::of(&pipeline),
@@ -327,7 +327,7 @@ impl Program for Verbatim {
             name: file.name.clone(),
             bytes: bytes.len() as u64,
             records: 0,
-            sha256: None,
+            ..Default::default()
         }])
     }
 

@@ -97,12 +97,6 @@ pub(super) fn check_is_still_kept(shared: &Shared, ledger: &Ledger, job: &Job) -
     Err(Cause::Conflict.because(why))
 }
 
-/// How many files these datasets have in all.
-pub(super) fn file_count(ledger: &Ledger, names: &[DatasetName]) -> usize {
-    let kept = names.iter().filter_map(|&name| ledger.kept_input(name).ok());
-    kept.flat_map(|kept| with_included(ledger, kept)).map(|input| input.files.len()).sum()
-}
-
 /// Fails unless the caller may have `reader` read these datasets, and they were packed in a way that gives its right result.
 pub(super) fn check_readable(
     submitter: &Submitter,

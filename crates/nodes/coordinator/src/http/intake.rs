@@ -6,23 +6,24 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use assay_api::{
-    Acknowledged, Admission, Cause, EarlyWork, Extension, NewUpload, Problem, Submission, Upload, UploadRoom,
+    Acknowledged, Admission, Cause, EarlyWork, Extension, KeyUse, NewUpload, Problem, Submission, Upload,
+    UploadRoom,
 };
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, ResultSize};
-use assay_ledger::{Action, Ledger, Outcome, Refusal, Terms, UPLOAD_NOTE_PERIOD};
+use assay_ledger::{Action, FILES_MAX, Ledger, Outcome, Refusal, Terms, UPLOAD_NOTE_PERIOD};
 use assay_program::{Catalog, InputSummary, shown_name};
 use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
     Json,
     extract::{Path, State},
-    http::HeaderMap,
+    http::{HeaderMap, header::USER_AGENT},
 };
 
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, dataset_pass, datasets, doubted_inputs, older_clients, refused, stored,
+    check_name, dataset_pass, datasets, doubted_inputs, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -43,7 +44,12 @@ pub async fn open(
             NewUpload::SOURCES_MAX
         )));
     }
+    check_client(&headers, &draft)?;
     check_name("the key", &key, KEY_BYTES_MAX)?;
+    let made = submitter.ledger.id_of_key(&submitter.name, &key).and_then(|id| submitter.ledger.job(id));
+    if let Some(job) = made.filter(|job| submitter.ledger.may_have_older_reader(job.id)) {
+        return Err(KeyUse::may_be_misread(job.id));
+    }
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.apply_assurance(&mut draft);
     // A client that has been upgraded since its first try plans the same job for a newer version of the program.
@@ -74,17 +80,13 @@ pub async fn open(
         expected_bytes,
         sources: vec![None; sources as usize],
     };
-    let (keeps_input, kept_files) =
-        (terms.keeps_input, datasets::file_count(&submitter.ledger, &terms.datasets));
+    let keeps_input = terms.keeps_input;
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
     let named = [&terms.datasets[..], &copied].concat();
     let is_stated = doubted_inputs::check_datasets(&submitter.ledger, &named, assume_sound)?;
     let begun = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await;
     if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Full) {
         dataset_pass::renew_while_waiting(&shared, &submitter, &named).await;
-    }
-    if begun.as_ref().is_err_and(|problem| problem.cause == Cause::Conflict) {
-        older_clients::check_conflict(&submitter, &key, &headers)?;
     }
     let Outcome::Opened(id) = begun? else {
         return Err(try_again());
@@ -98,16 +100,12 @@ pub async fn open(
     if let Some(version) = input_version {
         submitter.untagged().order(&shared, Action::NoteInputVersion(id, version)).await?;
     }
-    older_clients::note(&shared, &submitter, id, &headers).await?;
     let (draft, submitted_input, early) = if id == fresh {
         (draft, None, None)
     } else {
         let ledger = auth::read(&shared).await?;
         if let Some(job) = ledger.job(id).filter(|_| keeps_input) {
             datasets::check_is_still_kept(&shared, &ledger, job)?;
-        }
-        if let Some(job) = ledger.job(id) {
-            older_clients::check_repeat(&ledger, job, kept_files, &headers)?;
         }
         // The ledger drops an ended job's list of attachments. The fingerprint has shown that it was the request's.
         let whole = |job: &assay_ledger::Job| {
@@ -128,6 +126,21 @@ pub async fn open(
         input_bytes: 0,
         admission,
     }))
+}
+
+/// Refuses a client from before release 0.8.0, which may misread files, or take a misread job for its own. Those before 0.5.0 did not
+/// say who they were, but had only older programs.
+pub(super) fn check_client(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
+    let is_old = match headers.get(USER_AGENT) {
+        Some(name) => matches!(name.as_bytes().strip_prefix(b"assay/0."), Some([b'0'..=b'7', b'.', ..])),
+        None => matches!((&*draft.program.name, draft.program.version), ("tidewater", ..=5) | ("wasm", ..=6)),
+    };
+    if is_old {
+        return Err(
+            Cause::Invalid.because("this grid takes uploads only from assay 0.8.0 or later; upgrade assay")
+        );
+    }
+    Ok(())
 }
 
 /// What an upload asks of the store.
@@ -252,7 +265,7 @@ pub async fn submit(
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
     let Submission { mut pipeline, inputs, mut program_files, name, order, .. } = request;
     let parts = with_datasets(&shared, &submitter, id, parts.0, &order)?;
-    let inputs = inputs.iter().map(InputSummary::shown).collect();
+    let inputs = to_record(&submitter.ledger, &inputs);
     program_files.iter_mut().for_each(|file| file.name = shown_name(&file.name));
     let audits = shared.config.apply_assurance(&mut pipeline);
     let submission = assay_ledger::Submission {
@@ -266,6 +279,16 @@ pub async fn submit(
         name,
     };
     acknowledge(&shared, &submitter, submission).await
+}
+
+/// What the ledger is to keep of these files. Before format 8, some coordinator may be unable to decode a fingerprint. Nor is there
+/// room for more of them than a job may have files, which only archives can bring.
+pub(super) fn to_record(ledger: &Ledger, inputs: &[InputSummary]) -> Vec<InputSummary> {
+    let mut files = Vec::from_iter(inputs.iter().map(InputSummary::shown));
+    if ledger.format() < 8 || files.iter().map(|file| file.fingerprints.len()).sum::<usize>() > FILES_MAX {
+        files.iter_mut().for_each(|file| file.fingerprints.clear());
+    }
+    files
 }
 
 /// All the parts that the job reads: those of its datasets and the `uploaded` ones, in this `order`.

@@ -1,10 +1,10 @@
 //! Telling a submitter what an idempotency key has made, with nothing opened.
 
 use assay_api::KeyUse;
-use axum::{Json, extract::Query, http::HeaderMap};
+use axum::{Json, extract::Query};
 use serde::Deserialize;
 
-use super::{auth::Submitter, older_clients};
+use super::auth::Submitter;
 
 #[derive(Deserialize)]
 pub struct KeyQuery {
@@ -14,20 +14,14 @@ pub struct KeyQuery {
 /// Show the upload or job that a key of your own has made, or null if there is none.
 #[utoipa::path(get, path = "/v1/uploads", tag = "submitting", operation_id = "find_key",
     params(("key" = String, Query)), responses((status = OK, body = Option<KeyUse>)))]
-pub async fn find(
-    submitter: Submitter,
-    headers: HeaderMap,
-    Query(query): Query<KeyQuery>,
-) -> Json<Option<KeyUse>> {
-    Json(describe(&submitter, &query.key, &headers))
+pub async fn find(submitter: Submitter, Query(query): Query<KeyQuery>) -> Json<Option<KeyUse>> {
+    Json(describe(&submitter, &query.key))
 }
 
-fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str, headers: &HeaderMap) -> Option<KeyUse> {
+fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<KeyUse> {
     let id = ledger.id_of_key(name, key)?;
     let job = ledger.job(id);
-    let listed = job.filter(|job| {
-        job.inputs.len() as u64 == job.input_files && !older_clients::would_believe(ledger, id, headers)
-    });
+    let listed = job.filter(|job| job.inputs.len() as u64 == job.input_files);
     Some(KeyUse {
         id,
         draft: ledger.draft_of_key(name, key)?.clone(),

@@ -178,14 +178,18 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
     let convictions = job.taints.iter().map(|taint| evidence(&ledger.convictions()[taint.conviction]));
     let ancestors =
         if ledger.has_receipt_without_ancestors(job.id) { Vec::new() } else { ancestors(ledger, job) };
+    let mut inputs = job.inputs.to_vec();
+    if !can_be_summed(job) {
+        inputs.iter_mut().for_each(|file| file.fingerprints.clear());
+    }
     let mut receipt = Receipt {
-        format: Receipt::format_for(&ancestors),
+        format: Receipt::format_for(&inputs, &ancestors),
         job: job.id,
         root,
         listing,
         program: job.pipeline.program.clone(),
         program_files: job.program_files.to_vec(),
-        inputs: job.inputs.to_vec(),
+        inputs,
         input_root: job.input.hash,
         stages: StageProof::of(&job.pipeline),
         risk: risk(ledger, job, &ancestors),
@@ -202,6 +206,12 @@ pub fn risk(ledger: &Ledger, job: &Job, ancestors: &[Ancestor]) -> RemainingRisk
     let mut risk = RemainingRisk::of(&job.pipeline).inheriting(ancestors);
     risk.assumptions.extend(ledger.is_stated_sound(job.id).then(|| RemainingRisk::STATED_SOUND.into()));
     risk
+}
+
+/// Only a count of every k-mer can go into a sum. No other receipt has fingerprints, so that release 0.8.0 can still check those.
+fn can_be_summed(job: &Job) -> bool {
+    serde_json::from_str::<serde_json::Value>(&job.pipeline.program.params)
+        .is_ok_and(|it| it["min_count"] == 1)
 }
 
 pub fn ancestors(ledger: &Ledger, job: &Job) -> Vec<Ancestor> {

@@ -21,8 +21,11 @@ use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
     doubted_inputs,
-    intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, no_upload, note_in_use},
-    older_clients, refused, stored,
+    intake::{
+        acknowledge, check_client, check_job_name, check_pipeline, checked, early_work, no_upload,
+        note_in_use, to_record,
+    },
+    refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -42,8 +45,7 @@ pub async fn list(
         return Err(Cause::NotFound.because(why));
     }
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
-    older_clients::check_reads(&upload.draft.program.params, &headers)?;
-    older_clients::note(&shared, &submitter, id, &headers).await?;
+    check_client(&headers, &upload.draft)?;
     // A `job add` begins here, and must overtake a deletion that is still on its way.
     note_in_use(&shared, &submitter, id).await?;
     let parts_of = |source: &Option<_>| source.as_deref().map(|source: &FinishedSource| source.parts.clone());
@@ -112,7 +114,7 @@ pub async fn finish(
         others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name),
     )?;
     let parts = checked(&shared, id, parts).await?;
-    let source = Box::new(FinishedSource { parts, inputs: inputs.iter().map(InputSummary::shown).collect() });
+    let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
     // A source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
         let mut seen = SeenSources::default();
@@ -131,8 +133,16 @@ pub async fn finish(
     Ok(Json(()))
 }
 
-/// Neither folders nor order count. Files are known by their checksums if every one has one, and otherwise by their names.
+/// Neither folders nor order count. Files are known by their fingerprints, or else their checksums, or else their names.
 fn may_be_same_files<'a>(one: &'a [InputSummary], other: &'a [InputSummary]) -> bool {
+    if !one.iter().chain(other).any(InputSummary::lacks_fingerprints) {
+        let [one, other] = [one, other].map(|files| {
+            let mut all = Vec::from_iter(files.iter().flat_map(|file| &file.fingerprints));
+            all.sort();
+            all
+        });
+        return one == other;
+    }
     let has_checksums = one.iter().chain(other).all(|file| file.sha256.is_some());
     let [one, other] = [one, other].map(|files| {
         let contents = |file: &'a InputSummary| {
@@ -206,7 +216,8 @@ fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &Finish
 #[derive(Default)]
 struct SeenSources<'a> {
     files: SeenFiles<'a>,
-    by_parts: BTreeMap<&'a [PieceRef], u32>,
+    /// Each source's number, and whether it lacks fingerprints. Only then do equal parts count, since they have no names of reads.
+    by_parts: BTreeMap<&'a [PieceRef], (u32, bool)>,
 }
 
 impl<'a> SeenSources<'a> {
@@ -216,10 +227,17 @@ impl<'a> SeenSources<'a> {
         for file in &source.inputs {
             if let Some((at, other)) = self.files.add(index as usize, file) {
                 let [ours, theirs] = [file, other].map(|file| file.shown().name);
-                repeat.get_or_insert(format!("{ours} of source {index} seems to be {theirs} of source {at}"));
+                repeat.get_or_insert(format!(
+                    "{ours} of source {index} has the records of {theirs} of source {at}"
+                ));
             }
         }
-        if let Some(twin) = self.by_parts.insert(&source.parts, index).filter(|_| !source.parts.is_empty()) {
+        let lacks_fingerprints = source.inputs.iter().any(InputSummary::lacks_fingerprints);
+        if let Some((twin, twin_lacks_them)) =
+            self.by_parts.insert(&source.parts, (index, lacks_fingerprints))
+            && (lacks_fingerprints || twin_lacks_them)
+            && !source.parts.is_empty()
+        {
             repeat.get_or_insert(format!("sources {twin} and {index} have the same reads"));
         }
         let advice = "If it should count each time, give --allow-repeats to `job add` and to `job close`";

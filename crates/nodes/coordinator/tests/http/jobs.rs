@@ -134,8 +134,12 @@ async fn a_file_name_that_no_file_could_have_is_refused() {
     let grid = Grid::start().await;
     let id = grid.open("key", pipeline()).await.unwrap().id;
     for (bytes, refusal) in [(4097, Some(Cause::Invalid)), (4096, None)] {
-        let file =
-            assay_program::InputSummary { name: "x".repeat(bytes), bytes: 0, records: 0, sha256: None };
+        let file = assay_program::InputSummary {
+            name: "x".repeat(bytes),
+            bytes: 0,
+            records: 0,
+            ..Default::default()
+        };
         let named = Submission { inputs: vec![file], ..submission(id, b"reads") };
         assert_eq!(cause(grid.root.submit_upload(&named).await), refusal);
     }

@@ -127,7 +127,12 @@ impl Program for Toy {
                 .chunks(cutting.part_bytes)
                 .try_for_each(|part| emit(part.into()))
                 .map_err(CutError::Emit)?;
-            Ok(InputSummary { name: file.name.clone(), bytes: bytes.len() as u64, records: 1, sha256: None })
+            Ok(InputSummary {
+                name: file.name.clone(),
+                bytes: bytes.len() as u64,
+                records: 1,
+                ..Default::default()
+            })
         };
         files.iter().map(cut).collect()
     }

@@ -20,7 +20,7 @@ stage = [
 fn run_whole(wasm: &[u8], out: &std::path::Path) -> Result<assay_dataflow::Listing, ReferenceError> {
     let user = read(THREE_EDGES, wasm).unwrap();
     let file = InputFile::new("in", || Ok(Box::new(Cursor::new("x\ny\n"))));
-    reference(&Sandbox::default(), &user, &[file], out, 2)
+    reference(&Sandbox::default(), &user, &[file], out, 2).map(|(listing, _)| listing)
 }
 
 #[test]

@@ -107,7 +107,8 @@ impl History {
             Terms { datasets: datasets.into(), keeps_input, input_bytes: 9, result },
         ));
         self.apply(Command::Charge { upload: id, piece: parts[parts.len() - 1] });
-        let file = |job| InputSummary { name: format!("job:{job}/out"), bytes: 1, records: 1, sha256: None };
+        let file =
+            |job| InputSummary { name: format!("job:{job}/out"), bytes: 1, records: 1, ..Default::default() };
         let plan = Pipeline { parts: parts.len() as u32, ..pipeline(0) };
         let inputs = self.1.jobs().map(|job| file(job.id)).collect();
         self.apply(Command::Submit(

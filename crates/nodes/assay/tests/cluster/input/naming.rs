@@ -4,7 +4,6 @@ mod archives;
 mod commands;
 mod datasets;
 mod keys;
-mod older_keys;
 mod refusals;
 mod repeats;
 mod seeded;

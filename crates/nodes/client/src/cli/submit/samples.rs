@@ -4,16 +4,15 @@
 //! jobs that were made, and makes only the others. The key has neither the order of a sample's rows nor the folders of its files.
 
 use std::{
-    collections::BTreeSet,
     io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use assay_api::{Acknowledged, Cause, ClusterStatus, KeyUse, signed_url::without_signature};
+use assay_api::{Acknowledged, Cause, KeyUse, signed_url::without_signature};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_program::{Catalog, shown_name};
+use assay_program::Catalog;
 use assay_sandbox::SampleSheet;
 use assay_tidewater::Params;
 use serde::Serialize;
@@ -32,14 +31,12 @@ use crate::{
         wait::{ensure_finalized, wait},
     },
     input::{is_result, is_url},
-    keys::{CannotKeepAgain, older_reader::MayBeMisread, without_default_offset},
+    keys::OtherInput,
     measured_input::MeasuredInput,
-    repeats::{self, SheetWatch},
+    repeats::{self, FilesRead},
     submit::{is_conflict, is_malformed},
 };
 
-/// Once this format is active, every coordinator can say what a key has made.
-const KEYS_SHOWN_SINCE_FORMAT: u32 = 5;
 const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
 
 /// A sample's key is in use, and the grid cannot tell that this is the same request. That must not hold up the other samples.
@@ -83,10 +80,9 @@ impl Submit {
             sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
         let inputs =
             self.check_files((&sheet, path), grid).await.with_context(|| path.display().to_string())?;
-        let watch = SheetWatch::of(&inputs);
-        let (mut jobs, mut doubted) = (Vec::new(), Vec::new());
+        let (mut jobs, mut doubted, mut read) = (Vec::new(), Vec::new(), FilesRead::default());
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload = self.count_sample(grid, catalog, &name, (path, files), (&input, &watch)).await;
+            let upload = self.count_sample(grid, catalog, &name, (path, files), (&input, &mut read)).await;
             let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
                 Err(refusal) if refusal.is::<KeyInUse>() => {
                     doubted.push(format!("{refusal:#}"));
@@ -151,8 +147,7 @@ impl Submit {
         if !urls.is_empty() {
             let measured = grid.connect()?.measure(&urls).await?;
             if !self.read_args.repeats.allow_repeats {
-                repeats::check_names(&MeasuredInput::Urls(&urls, measured.clone()))?;
-                repeats::check_spellings(&measured.files)?;
+                repeats::check_names(&MeasuredInput::Urls(&urls, measured))?;
             }
         }
         Ok(inputs)
@@ -163,158 +158,57 @@ impl Submit {
         parse_name(&name).map_err(|why| anyhow!("\"{name}\" cannot be a job's name: {why}"))
     }
 
-    /// A sample has a second key, with its files' whole paths in their order. Release 0.5.0 used only that one. It also serves a
-    /// sample whose first key is taken by other local files of the same names and sizes.
+    /// A sample's key has its files' names and sizes. If other local files have taken that, a second has their whole paths.
     async fn count_sample(
         &self,
         grid: &GridArgs,
         catalog: &dyn Catalog,
         name: &str,
         (sheet, cells): (&Path, &[PathBuf]),
-        (input, among): (&InputSource, &SheetWatch),
+        (input, read): (&InputSource, &mut FilesRead),
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
-        let (params, choices) = (without_default_offset(planner.params), planner.choices());
-        let by_paths = |files: &[PathBuf]| {
-            let files: Vec<_> = files.iter().map(|file| describe(file)).collect();
-            Hash::of_value("assay sample", &(&self.key, name, files, params, &choices)).to_string()
-        };
-        let keys_of = |rows: &[PathBuf]| {
-            let mut sorted = rows.to_vec();
-            sorted.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
-            let bare: Vec<_> = sorted.iter().map(|file| describe_without_folder(file)).collect();
-            let by_names =
-                Hash::of_value("assay sample in any folder", &(&self.key, name, bare, params)).to_string();
-            ([by_paths(rows), by_paths(&sorted), by_names], sorted)
-        };
-        let upload = async |key: &String, files: &[PathBuf], earlier: Option<KeyUse>| {
-            let files = &expand_cells(sheet, files)?;
-            let with = async |planner| {
-                let identity = Identity {
-                    key: key.clone(),
-                    name: Some(name.into()),
-                    resume: RESUME.into(),
-                    among: Some(among.clone()),
-                };
-                Box::pin(self.upload(grid, catalog, planner, &SheetArgs { samples: None }, files, identity))
-                    .await
-            };
-            let params = match earlier.filter(|earlier| earlier.files.is_some()) {
-                Some(job) => Params::from_json(&job.draft.program.params)?,
-                None => planner.params,
-            };
-            match with(TidewaterPlanner { params, ..planner }).await {
-                // Without the encoding that is stated now, the files cannot be read as the earlier job's were.
-                Err(error) if is_malformed(&error) && params != planner.params && !input.has_pipes() => {
-                    with(planner).await
-                }
-                outcome => outcome,
-            }
-        };
+        // A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.
+        let quality_offset = planner.params.quality_offset.filter(|&offset| offset != 33);
+        let params = Params { quality_offset, ..planner.params };
+        let mut files = expand_cells(sheet, cells)?;
+        files.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
+        let names = Vec::from_iter(files.iter().map(|file| describe_without_folder(file)));
+        let paths = Vec::from_iter(files.iter().map(|file| describe(file)));
+        let by_names = Hash::of_value("assay sample in any folder", &(&self.key, name, names, params));
+        let by_paths = Hash::of_value("assay sample", &(&self.key, name, paths, params, planner.choices()));
         let has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
-        let is_of_same_files =
-            |refusal: &anyhow::Error| refusal.is::<CannotKeepAgain>() || refusal.is::<MayBeMisread>();
-        let warn_of_namesake = || {
-            eprintln!(
-                "warning: a job called {name} has other reads or options, so this is a second of that name."
-            )
-        };
-        let rows = &expand_cells(sheet, cells)?[..];
-        let (keys, sorted) = keys_of(rows);
-        let (key, earlier) = choose_key(&client, &keys).await?;
 
-        // Releases before 0.7.0 made the keys of a list's own name, which another study may have too. Those only find, and never open.
-        let mut list_keys = Vec::new();
-        if rows != cells {
-            // A cell may have had the sheet's whole folder in it.
-            for written in [cells.iter().map(|cell| as_written(sheet, cell)).collect(), cells.to_vec()] {
-                let sorted = keys_of(cells).1;
-                list_keys.extend(keys_of(&written).0.into_iter().zip([
-                    cells.to_vec(),
-                    sorted.clone(),
-                    sorted,
-                ]));
-            }
-        }
-        let (mut tried, mut has_namesake) = (BTreeSet::new(), false);
-        for (list_key, cells) in list_keys.iter().filter(|(key, _)| tried.insert(key)) {
-            let Some(found) = client.known_key_use(list_key).await? else { continue };
-            let (id, is_job) = (found.id, found.files.is_some());
-            // Only contents outweigh a key of the sample's own files.
-            if earlier.is_some() && !(is_job && has_contents)
-                || !may_have_read(&client, &found, input).await?
-            {
-                continue;
-            }
-            let refusal = match upload(list_key, cells, Some(found)).await {
-                Err(refusal) if is_conflict(&refusal) => refusal,
-                outcome => return outcome,
+        let mut key =
+            if client.key_use(&by_paths.to_string()).await?.is_some() { by_paths } else { by_names };
+        loop {
+            let params =
+                match client.key_use(&key.to_string()).await?.filter(|it| it.submitted_input.is_some()) {
+                    Some(job) => Params::from_json(&job.draft.program.params)?,
+                    None => planner.params,
+                };
+            let identity = Identity { key: key.to_string(), name: Some(name.into()), resume: RESUME.into() };
+            let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs { samples: None });
+            let upload = self.upload(grid, catalog, plan, &no_sheet, &files, (identity, read));
+            let refusal = match Box::pin(upload).await {
+                Err(refusal) => refusal,
+                found => return found,
             };
-            if is_of_same_files(&refusal) || input.has_pipes() || is_job && !has_contents {
+            // The job's own files could be read without the encoding that is stated now.
+            let has_other_reads =
+                refusal.is::<OtherInput>() || is_malformed(&refusal) && params != planner.params;
+            if has_other_reads && has_contents && key == by_names {
+                eprintln!("warning: a job called {name} has other reads, so this is a second of that name.");
+                key = by_paths;
+            } else if (has_other_reads || is_conflict(&refusal))
+                && let Some(KeyUse { id, .. }) = client.key_use(&key.to_string()).await?
+            {
                 return Err(refusal.context(KeyInUse::by(&client, id).await?));
+            } else {
+                return Err(refusal);
             }
-            has_namesake |= is_job;
-        }
-        if has_namesake && earlier.is_none() {
-            warn_of_namesake();
-        }
-
-        let refusal = match upload(key, if *key == keys[0] { rows } else { &sorted }, earlier).await {
-            Err(refusal) if is_conflict(&refusal) => refusal,
-            outcome => return outcome,
-        };
-        // Another study may have taken the key while this sample was being sent.
-        let Some(KeyUse { id, .. }) = client.key_use(key).await? else { return Err(refusal) };
-        if *key != keys[2] || is_of_same_files(&refusal) || !has_contents {
-            return Err(refusal.context(KeyInUse::by(&client, id).await?));
-        }
-        warn_of_namesake();
-        upload(&keys[1], &sorted, None).await
-    }
-}
-
-/// The first of a sample's keys that is in use, or else the last. While some coordinator may be unable to say, only the oldest is
-/// safe, since a repeat through that one would not find any other.
-async fn choose_key<'a>(
-    client: &Client,
-    keys: &'a [String; 3],
-) -> Result<(&'a String, Option<KeyUse>), Error> {
-    let [oldest, _, newest] = keys;
-    for key in keys {
-        match client.key_use(key).await {
-            Ok(None) => {}
-            Err(Error::Refused(_)) => return Ok((oldest, None)),
-            earlier => return Ok((key, earlier?)),
         }
     }
-    let format = client.get::<ClusterStatus>("/v1/cluster").await?.format;
-    Ok((if format < KEYS_SHOWN_SINCE_FORMAT { oldest } else { newest }, None))
-}
-
-/// A cell that names a list, without the sheet's folder. Any other is left as it is.
-fn as_written(sheet: &Path, cell: &Path) -> PathBuf {
-    let list = cell.to_str().and_then(|cell| cell.strip_prefix('@'));
-    let list = list.and_then(|list| Path::new(list).strip_prefix(sheet.parent()?).ok());
-    list.map_or(cell.into(), |list| format!("@{}", list.display()).into())
-}
-
-/// Two studies may call their samples and lists alike. Other URLs or pipes, or files of other sizes, show that the job is the other's.
-async fn may_have_read(client: &Client, earlier: &KeyUse, input: &InputSource) -> Result<bool, Error> {
-    let Some(files) = &earlier.files else { return Ok(true) };
-    let sizes = BTreeSet::from_iter(files.iter().map(|file| file.bytes));
-    if let InputSource::Bucket(urls) = input {
-        let ours = client.measure(urls).await?.files;
-        let names = BTreeSet::from_iter(ours.iter().map(|file| shown_name(&file.url)));
-        // A job's list has no queries, so sizes must stand for them.
-        let mut queried = ours.iter().filter(|file| file.url.contains('?')).filter_map(|file| file.bytes);
-        return Ok(names == files.iter().map(|file| shown_name(&file.name)).collect()
-            && queried.all(|bytes| sizes.contains(&bytes)));
-    }
-    let names = BTreeSet::from_iter(files.iter().map(|file| Path::new(&file.name).file_name()));
-    Ok(input.local_files().iter().all(|file| match file.bytes {
-        Some(bytes) => sizes.contains(&bytes),
-        None => file.is_streamed() || names.contains(&Path::new(&file.input_file().name).file_name()),
-    }))
 }
 
 /// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.

@@ -283,7 +283,8 @@ async fn is_divisible(downloads: &Arc<Downloads>) -> Result<bool, Problem> {
 fn done(record: TaskRecord, sources: &[Source]) -> Imported {
     match record {
         TaskRecord::Done(TaskOutput { parts, files: mut read, .. }) => {
-            let unread = |url| InputSummary { name: shown_name(url), bytes: 0, records: 0, sha256: None };
+            let unread =
+                |url| InputSummary { name: shown_name(url), bytes: 0, records: 0, ..Default::default() };
             let files = sources.iter().enumerate();
             let files = files
                 .map(|(at, file)| read.remove(&at).unwrap_or_else(|| unread(&file.listed.url)))

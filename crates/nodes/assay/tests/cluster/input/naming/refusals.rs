@@ -66,19 +66,31 @@ fn a_source_or_a_close_that_does_not_fit_its_upload_is_refused_with_its_cause() 
 }
 
 #[test]
-fn a_client_of_release_0_5_0_adds_no_source_to_a_job_in_phred_64() {
-    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    for (offset, client, status) in
-        [(64, "assay/0.5.0", 409), (64, "assay/0.6.0", 200), (33, "assay/0.5.0", 200)]
-    {
-        let open = format!("job open --sources 1 --min-quality 20 --quality-offset {offset}");
-        let (id, manifest) = (cluster.command(open.split(' ')).succeed().unwrap(), cluster.manifest());
-        let request =
-            reqwest::Client::new().get(format!("{}/v1/uploads/{}/sources", manifest.api[0], id.trim()));
-        let reply = block_on(async {
-            request.bearer_auth(&manifest.token).header("user-agent", client).send().await
-        });
-        assert_eq!(reply.unwrap().status(), status, "{client} with {offset}");
+fn a_client_from_before_release_0_8_0_is_told_to_upgrade_and_any_other_may_upload() {
+    let scene = Scene::new(1);
+    let id = scene.run("assay job open --sources 1");
+    for (release, may_upload) in [("0.5.0", false), ("0.7.0", false), ("0.8.0", true), ("1.0.0", true)] {
+        for words in ["submit a.fq".into(), format!("add {id} --source 0 a.fq")] {
+            let api = api_as(&scene.cluster, release, ("", ""));
+            match scene.bash(&format!("ASSAY_API={api} assay job {words}")).succeed() {
+                Ok(_) => assert!(may_upload, "{release}"),
+                Err(said) => assert!(!may_upload && said.to_string().contains("upgrade assay"), "{said}"),
+            }
+        }
+    }
+    // Releases before 0.5.0 gave no name, and nor do some other clients.
+    for (version, status) in [(assay_tidewater::ONE_K_VERSION, 400), (assay_tidewater::VERSION, 200)] {
+        let mut draft = assay_tidewater::plan::draft_for_pipes(
+            Default::default(),
+            Default::default(),
+            Default::default(),
+        );
+        draft.program.version = version;
+        let opening = serde_json::json!({ "key": "nameless", "fingerprint": Hash::of(b""), "draft": draft });
+        let manifest = scene.cluster.manifest();
+        let request = reqwest::Client::new().post(format!("{}/v1/uploads", manifest.api[0]));
+        let reply = block_on(async { request.bearer_auth(&manifest.token).json(&opening).send().await });
+        assert_eq!(reply.unwrap().status(), status);
     }
 }
 

@@ -46,12 +46,58 @@ fn a_pipe_that_repeats_another_input_is_refused_without_checksums_and_without_a_
 }
 
 #[test]
-fn two_samples_cannot_have_one_object_under_two_spellings() {
+fn a_sample_that_repeats_an_earlier_one_gets_no_job_however_often_the_sheet_is_submitted() {
     let scene = Scene::new(1);
-    for spelling in ["a.fq", "%61.fq"] {
-        let url = format!("{}/lab/{spelling}", scene.bucket.endpoint());
-        scene.write("sheet.csv", &format!("sample,file\nann,s3://lab/a.fq\nbo,{url}\n"));
-        scene.expect_refusal("--samples sheet.csv", "is given more than once");
+    scene.run("gzip < a.fq > z");
+    let url = format!("{}/lab/%61.fq", scene.bucket.endpoint());
+    let rows = [["s3://lab/a.fq", &url], ["s3://lab/a.fq", "/dev/stdin"], ["z", "s3://lab/a.fq"]];
+    for (number, [ann, bo]) in rows.into_iter().enumerate() {
+        scene.write("sheet.csv", &format!("sample,file\nann{number},{ann}\nbo{number},{bo}\n"));
+        for _ in 0..2 {
+            let submit = "cat a.fq | assay job submit --no-checksums --samples sheet.csv";
+            let said = scene.bash(submit).succeed().unwrap_err().to_string();
+            assert!(said.contains("is given more than once") && scene.job_count() == number + 1, "{said}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_is_packed_otherwise_is_found_in_a_url_a_pipe_a_dataset_a_source_and_a_sum() {
+    let scene = Scene::new(1);
+    scene.run("gzip < a.fq > z; zstd < a.fq > y");
+    for flags in ["", "--no-checksums", "--pipeline show"] {
+        let kept = scene.keep(&format!("{flags} a.fq"));
+        for twice in [
+            "z <(zcat z)",
+            "<(cat y) <(cat z)",
+            "s3://lab/y s3://lab/z",
+            &format!("{kept} z"),
+            &format!("{kept} {}", scene.keep(&format!("{flags} s3://lab/z"))),
+        ] {
+            scene.expect_refusal(&format!("{flags} {twice}"), "is given more than once");
+        }
+    }
+    scene.run("tar cf both.tar b.fq a.fq; gzip -k c.fq; tar cf twice.tar c.fq c.fq.gz");
+    for twice in ["both.tar z", "s3://lab/both.tar s3://lab/y", "twice.tar"] {
+        scene.expect_refusal(twice, "is given more than once");
+    }
+    let add = format!("assay job add {} --no-checksums", scene.run("assay job open --sources 2"));
+    scene.run(&format!("{add} --source 0 s3://lab/y s3://lab/b.fq"));
+    let said = scene.bash(&format!("{add} --source 1 z")).succeed().unwrap_err().to_string();
+    assert!(said.contains("is given more than once"), "{said}");
+
+    let job = scene.job("--min-count 1 --no-checksums y b.fq").id;
+    scene.run(&format!("assay job fetch {job} --out may; assay reference --min-count 1 --out june z c.fq"));
+    let said = scene.bash("assay result merge --out sum may june").succeed().unwrap_err().to_string();
+    assert!(said.contains("would count those twice"), "{said}");
+}
+
+#[test]
+fn files_that_are_named_like_copies_and_have_as_many_reads_are_not_taken_for_one() {
+    let scene = Scene::new(1);
+    scene.run("gzip < b.fq > a.fq.gz");
+    for both in ["s3://lab/a.fq s3://lab/a.fq.gz", &format!("{} a.fq.gz", scene.keep("a.fq"))] {
+        assert_eq!(scene.job(both).root, scene.reference("a.fq b.fq"));
     }
 }
 
@@ -129,7 +175,7 @@ fn a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
     scene.run("gzip c.fq");
     for (rows, pipes, new_jobs) in [
         ("ann,a.fq\\nbo,/dev/fd/7", "7< <(cat a.fq)", 1),
-        ("cy,/dev/fd/7\\ndi,c.fq.gz", "--no-checksums 7< <(cat c.fq.gz)", 0),
+        ("cy,/dev/fd/7\\ndi,c.fq.gz", "--no-checksums 7< <(cat c.fq.gz)", 1),
         ("ed,/dev/fd/7\\nflo,/dev/fd/8", "7< <(cat b.fq) 8< <(cat b.fq)", 1),
     ] {
         let submit =
@@ -143,15 +189,4 @@ fn a_sample_cannot_be_a_pipe_that_brings_the_file_of_another() {
     scene.write("s.csv", "sample,file\ngus,a.fq\nhal,/dev/stdin\n");
     let submit = "cat b.fq | assay job submit --samples s.csv";
     assert_eq!(scene.run(submit), scene.run(submit));
-}
-
-/// Expected to fail: journal/bugs/sheet-pipe-repeats-url.md.
-#[test]
-#[should_panic(expected = "both samples have jobs")]
-fn known_bug_a_sample_cannot_be_a_pipe_that_brings_the_url_of_another() {
-    let scene = Scene::new(1);
-    scene.write("sheet.csv", "sample,file\nann,s3://lab/a.fq\nbo,/dev/stdin\n");
-    let submitted = scene.bash("cat a.fq | assay job submit --samples sheet.csv").succeed();
-    assert!(scene.job_count() < 2, "both samples have jobs");
-    assert!(submitted.unwrap_err().to_string().contains("is given more than once"));
 }

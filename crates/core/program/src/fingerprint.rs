@@ -1,0 +1,95 @@
+//! What tells an input's records from any others, however they were packed.
+//!
+//! A fingerprint of reads is the sum of a hash of each, so slices can be read in any order, on any machine. It is stored, and so must
+//! never change. It guards against mistakes, and not against a submitter, who may repeat reads at will. So the hash is XXH3, which is
+//! fast, and not cryptographic. See `journal/input-fingerprints.md`.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use twox_hash::{
+    XxHash3_128,
+    xxhash3_128::{DEFAULT_SECRET_LENGTH, RawHasher, SecretBuffer},
+};
+
+use crate::text::Line;
+
+/// Stands for the unpacked records of one file, before any masking or trimming.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fingerprint(u128);
+
+impl Fingerprint {
+    /// That of the records of both.
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+}
+
+impl Serialize for Fingerprint {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            to.collect_str(&format_args!("{:032x}", self.0))
+        } else {
+            self.0.to_le_bytes().serialize(to)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Fingerprint {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            u128::from_str_radix(&String::deserialize(from)?, 16).map(Self).map_err(D::Error::custom)
+        } else {
+            Deserialize::deserialize(from).map(u128::from_le_bytes).map(Self)
+        }
+    }
+}
+
+/// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
+#[derive(Default)]
+pub struct Fingerprinter {
+    sum: Option<Fingerprint>,
+    /// The record that comes in pieces, and the number of its present line.
+    open: Option<(RawHasher<&'static [u8; DEFAULT_SECRET_LENGTH]>, usize)>,
+}
+
+impl Fingerprinter {
+    /// Adds a whole read, each of whose lines ends in LF alone.
+    #[inline(always)]
+    pub(crate) fn add_read(&mut self, text: &[u8]) {
+        self.add(XxHash3_128::oneshot(text.trim_ascii_end()));
+    }
+
+    /// Takes the next stretch of a read, as [`Records::text`](crate::text::Records::text) does.
+    pub(crate) fn update_line(&mut self, line: Line, text: &[u8]) {
+        let (hasher, at) = self.open_record();
+        hasher.write(&b"\n\n\n"[std::mem::replace(at, line as usize)..line as usize]);
+        hasher.write(text);
+    }
+
+    /// Takes the next bytes of a file that is not of reads. Their order may matter, so the whole file is one record.
+    pub fn update(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.open_record().0.write(bytes);
+        }
+    }
+
+    fn open_record(&mut self) -> &mut (RawHasher<&'static [u8; DEFAULT_SECRET_LENGTH]>, usize) {
+        self.open.get_or_insert_with(|| (RawHasher::new(SecretBuffer::default()), 0))
+    }
+
+    pub(crate) fn end_record(&mut self) {
+        if let Some((hasher, _)) = self.open.take() {
+            self.add(hasher.finish_128());
+        }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, hash: u128) {
+        self.sum = Some(self.sum.unwrap_or(Fingerprint(0)).plus(Fingerprint(hash)));
+    }
+
+    /// `None` if there were no records.
+    pub(crate) fn finish(mut self) -> Option<Fingerprint> {
+        self.end_record();
+        self.sum
+    }
+}

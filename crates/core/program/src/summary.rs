@@ -1,0 +1,106 @@
+//! What is recorded of each file that a job has read.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Fingerprint, Fingerprinter, InputFile, Sha256, shown_name};
+
+/// What was read of one file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct InputSummary {
+    /// The file's [name](InputFile::name).
+    pub name: String,
+    /// How many of its bytes were read, before decompression.
+    pub bytes: u64,
+    /// How many records those held.
+    pub records: u64,
+    /// The checksum of the whole file, before decompression, if that was [asked for](InputFile::with_checksum).
+    pub sha256: Option<Sha256>,
+    /// One for each file within it that has records. There are none if a release before 0.9.0 read any of it, or if it was stored in a
+    /// format before 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fingerprints: Vec<Fingerprint>,
+}
+
+impl InputSummary {
+    /// For a file of which nothing was read.
+    pub fn unread(file: &InputFile) -> Self {
+        Self { name: file.name.clone(), ..Self::default() }
+    }
+
+    /// The same, under its [`shown_name`].
+    pub fn shown(&self) -> Self {
+        Self { name: shown_name(&self.name), ..self.clone() }
+    }
+
+    /// The same, with the fingerprint of all that was read.
+    pub fn fingerprinted(self, read: Fingerprinter) -> Self {
+        Self { fingerprints: Vec::from_iter(read.finish()), ..self }
+    }
+
+    /// Whether it has records, but no fingerprint of them.
+    pub fn lacks_fingerprints(&self) -> bool {
+        self.records > 0 && self.fingerprints.is_empty()
+    }
+
+    /// Adds what was read in another slice or share of the same file.
+    pub fn add(&mut self, other: &Self) {
+        match (self.lacks_fingerprints() || other.lacks_fingerprints(), self.fingerprints.first_mut()) {
+            // During an upgrade, an older notary may have read one share.
+            (true, _) => self.fingerprints.clear(),
+            (false, Some(sum)) => *sum = other.fingerprints.iter().copied().fold(*sum, Fingerprint::plus),
+            (false, None) => self.fingerprints.clone_from(&other.fingerprints),
+        }
+        self.bytes += other.bytes;
+        self.records += other.records;
+        self.sha256 = self.sha256.or(other.sha256);
+    }
+}
+
+/// A summary as the ledger stores it, and as a receipt signs it.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "InputSummary")]
+struct Stored {
+    name: String,
+    bytes: u64,
+    records: u64,
+    sha256: Digests,
+}
+
+/// The first two are encoded as the `Option` that was here before format 8. So a summary without fingerprints keeps its bytes.
+#[derive(Serialize, Deserialize)]
+enum Digests {
+    None,
+    Some(Sha256),
+    WithFingerprints(Option<Sha256>, Vec<Fingerprint>),
+}
+
+impl Serialize for InputSummary {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let Self { name, bytes, records, sha256, fingerprints } = self.clone();
+        let sha256 = if fingerprints.is_empty() {
+            sha256.map_or(Digests::None, Digests::Some)
+        } else {
+            Digests::WithFingerprints(sha256, fingerprints)
+        };
+        Stored { name, bytes, records, sha256 }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for InputSummary {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let Stored { name, bytes, records, sha256 } = Stored::deserialize(from)?;
+        let (sha256, fingerprints) = match sha256 {
+            Digests::None => (None, Vec::new()),
+            Digests::Some(sha256) => (Some(sha256), Vec::new()),
+            Digests::WithFingerprints(sha256, fingerprints) => (sha256, fingerprints),
+        };
+        Ok(Self { name, bytes, records, sha256, fingerprints })
+    }
+}

@@ -1,0 +1,96 @@
+//! A fingerprint depends on a file's records, and on nothing else.
+
+use assay_program::{
+    CutOptions, InputFile, InputShare, InputSummary, SeenFiles, Sha256, cut_in_parallel,
+    text::{Line, Records, StopReading, read_records},
+};
+
+struct Ignored;
+
+impl Records for Ignored {
+    fn text(&mut self, _: Line, _: &[u8]) -> Result<(), StopReading> {
+        Ok(())
+    }
+
+    fn end_record(&mut self) -> Result<(), StopReading> {
+        Ok(())
+    }
+}
+
+fn read_with(bytes: &[u8], cutting: CutOptions) -> InputSummary {
+    let files = [InputFile::in_memory("reads", bytes)];
+    let read =
+        cut_in_parallel(&files, &cutting, &|_, _| Ok(()), |it, _| read_records(it, None, &mut Ignored));
+    read.unwrap().remove(0)
+}
+
+fn read(bytes: impl AsRef<[u8]>) -> InputSummary {
+    read_with(bytes.as_ref(), CutOptions::new(1000))
+}
+
+/// Reads of every length up to 2,000, which takes the hash through all its cases.
+fn reads(record: impl Fn(usize, String) -> String) -> Vec<String> {
+    (0..2000).map(|length| record(length, "GATTACA".chars().cycle().take(length).collect())).collect()
+}
+
+#[test]
+fn slices_shares_packing_order_and_line_ends_change_no_fingerprint() {
+    let fastq = reads(|name, bases| format!("@{name}\n{bases}\n+\n{}\n", "I".repeat(bases.len())));
+    for records in [fastq, reads(|name, bases| format!(">{name}\n{bases}\n"))] {
+        let (text, reversed) = (records.concat(), String::from_iter(records.into_iter().rev()));
+        let in_shares = (0..3).fold(InputSummary::default(), |mut all, index| {
+            let share = InputShare { index, count: 3 };
+            let cutting = CutOptions { share, slice_bytes_min: 10_000, ..CutOptions::new(1000).threads(3) };
+            all.add(&read_with(text.as_bytes(), cutting));
+            all
+        });
+        let packed = zstd::encode_all(text.as_bytes(), 1).unwrap();
+        for same in [in_shares, read(packed), read(reversed), read(text.replace('\n', " \r\n"))] {
+            assert_eq!(same.fingerprints, read(&text).fingerprints);
+        }
+    }
+    assert_eq!(read(";note\n>a\nAC\n;note\n\nGT").fingerprints, read(">a\nACGT\n").fingerprints);
+}
+
+#[test]
+fn a_file_repeats_no_other_whose_names_bases_or_qualities_differ_and_an_empty_one_none() {
+    let files = [
+        "@a\nAC\n+\nII\n@b\nGT\n+\nII\n",
+        "@a\nGT\n+\nII\n@b\nAC\n+\nII\n",
+        "@a\nAC\n+\nII\n@c\nGT\n+\nII\n",
+        "@a\nAC\n+\nII\n@b\nGT\n+\nI#\n",
+        ">a\nACGT\n",
+        ">aA\nCGT\n",
+        ">a\nACGT\n>a\nACGT\n",
+        "",
+        "",
+    ];
+    assert_eq!(SeenFiles::shared_by(files.map(read).chunks(1)), None);
+}
+
+#[test]
+fn what_was_stored_without_a_fingerprint_is_compared_by_what_it_has() {
+    let new = InputSummary { sha256: Some(Sha256::of(b"a")), ..read(">a\nACGT\n") };
+    let old =
+        |name: &str, sha256| InputSummary { name: name.into(), sha256, fingerprints: vec![], ..new.clone() };
+    for (old, is_same) in [
+        (old("other", new.sha256), true),
+        (old("reads", Some(Sha256::of(b"b"))), false),
+        (old("reads", None), true),
+        (old("reads.gz", None), false),
+    ] {
+        assert_eq!(SeenFiles::shared_by([old, new.clone()].chunks(1)).is_some(), is_same);
+    }
+    for [mut all, share] in [[new.clone(), old("", None)], [old("", None), new.clone()]] {
+        all.add(&share);
+        all.add(&new);
+        assert_eq!(all.fingerprints, []);
+    }
+}
+
+/// Grids and receipts have stored fingerprints. This one is the XXH3-128 of the record without its last line end.
+#[test]
+fn a_fingerprint_never_changes() {
+    let json = serde_json::to_value(read("@a\nACGT\n+\nIIII\n")).unwrap();
+    assert_eq!(json["fingerprints"][0], "26cad8677e0d1e0fb622d9475963cdab");
+}
