@@ -120,6 +120,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [transfers](transfers.md) | How a piece travels: HTTPS with the operator, QUIC between workers, and a summons in place of a dial. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [archives](archives.md) | Reading tar and zip, which members are left out, and running a program in place of a pipe. |
+| [input-fingerprints](input-fingerprints.md) | Knowing a repeated file by its records, and what that costs. |
 | [compressed-input](compressed-input.md) | What may follow a compressed stream, and bgzip without its end marker. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
 | [sources](sources.md) | One job's input from many machines and from public archives, with none of it missing in silence. |
