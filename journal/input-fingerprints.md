@@ -20,7 +20,16 @@ A pipeline's lines or fixed records are hashed as one stream, since their order 
 
 ## What it costs
 
-COSTS
+The parser alone, on one thread, with 60 million bases in memory, in a release build without LTO. Each figure is the best of 15 readings, in ns a base, for three alternating runs.
+The machine was an EPYC with a load of 160 on 32 cores, so they are noisy, and probably high.
+
+| Input | Before | With fingerprints | Median difference |
+|---|---|---|---|
+| FASTQ, 150 bases a read | 0.71, 0.56, 0.63 | 0.88, 1.00, 0.92 | 0.29 |
+| FASTA, 150 bases a read | 0.28, 0.37, 0.33 | 0.50, 0.51, 0.53 | 0.20 |
+| FASTA, wrapped at 60 | 1.36, 1.32, 1.29 | 1.49, 1.74, 1.72 | 0.42 |
+
+So a Gbase of FASTQ costs about 0.3 s more of one core. A notary that imports runs the same parser, and reads no byte more. Neither a whole upload nor a whole import was timed.
 
 Other costs:
 
