@@ -3,7 +3,7 @@
 - **Problem.** Release 0.5.0 read some files wrongly, and nothing recorded who had read a job's. Believing equal versions [gave the wrong job](bugs/old-key-finds-wrong-import.md). Doubting equal checksums [lost the right one](bugs/comments-make-second-job.md).
 - **Decision.** Format 6 has a set of doubted ids: all uploads, jobs and datasets that exist at its activation, each upload that a client of 0.5.0 takes up later, and whatever includes a doubted dataset.
   Only their repeats read the input again, and [only equal parts](bugs/checksums-overrule-other-parts.md) find them. URLs go into a second upload, whose parts are compared with the job's and then given up.
-- **Status.** Current: [`ledger/older_readers`](../crates/core/ledger/src/older_readers.rs), [`client/keys/older_reader`](../crates/nodes/client/src/keys/older_reader.rs).
+- **Status.** Current: [`ledger/older_readers`](../crates/core/ledger/src/older_readers.rs), `client/keys/older_reader`.
 
 | Option, weighed and not built | Why not |
 |---|---|

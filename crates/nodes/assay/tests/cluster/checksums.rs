@@ -45,7 +45,10 @@ fn split_compressed_empty_piped_and_imported_files_have_the_checksums_of_sha256s
     assert_eq!(checksums(receipt(&cluster, job)), expected);
     let verified = assay().command(["result", "verify"]).arg(fetch(&cluster, job)).succeed().unwrap();
     assert!(verified.contains(&expected[0]), "{verified}");
-    assert_eq!(checksums(receipt(&cluster, cluster.submit(["s3://lab/*"]).unwrap())), expected);
+    assert_eq!(
+        checksums(receipt(&cluster, cluster.submit(["--allow-repeats", "s3://lab/*"]).unwrap())),
+        expected
+    );
 
     for (flags, expected) in [("-", &expected[3..4]), ("--no-checksums -", &[])] {
         let mut submit = cluster.command(["job", "submit", "--json"]);
