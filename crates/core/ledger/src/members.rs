@@ -14,7 +14,7 @@ use crate::{Change, Contribution, Outcome, Refusal, UnixTime, job::Earned};
 const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
 
 /// An account's number. Accounts are numbered from 0, and never removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub u32);
 
 /// A volunteer whom the operator has admitted, with any number of workers.

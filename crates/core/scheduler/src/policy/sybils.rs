@@ -17,10 +17,9 @@ use crate::{
 /// The workers of the `reviewed` ones' accounts whose `is_over_limit` should change, each with its new value.
 pub(crate) fn changes(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, bool)> {
     let usual = state.fleet.median_account_size().unwrap_or(0) * WORKERS_OVER_MEDIAN;
-    let accounts: BTreeSet<_> = state.fleet.those(reviewed).filter_map(|worker| worker.account).collect();
+    let accounts = state.fleet.those(reviewed).filter_map(|worker| worker.account);
     let mut changes = Vec::new();
-    let has_excess = |account| state.fleet.of_account(account).any(|worker| worker.is_over_limit);
-    for account in accounts.into_iter().filter(|&it| state.fleet.account_size(it) > usual || has_excess(it)) {
+    for account in accounts.filter(|&it| state.fleet.is_crowded(it, usual)).collect::<BTreeSet<_>>() {
         // A worker that pauses keeps its place while it holds outputs, or an account could fill one key after another.
         let is_absent = |worker: &RunnerState| {
             !worker.takes_work() && !worker.holds_anything() && worker.attempts.is_empty()

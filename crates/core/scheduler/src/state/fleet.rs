@@ -29,10 +29,17 @@ use super::{
 use crate::params::{IDLE_REVIEWED_PER_TICK, SPARE_RANKINGS_MAX, WORKERS_OVER_MEDIAN};
 use crate::throughput::{FleetUplinks, UplinkEstimate};
 
+/// Each tick looks up every busy runner several times, and in a tree that was most of its work. The order differs from run to run,
+/// so nothing may go through one.
+#[expect(clippy::disallowed_types, reason = "only for looking up")]
+type Index<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+
 /// Every runner that has a session or is between coordinators, and every account that has had one in this term.
 #[derive(Default)]
 pub(crate) struct FleetState {
-    runners: BTreeMap<NodeId, RunnerState>,
+    runners: Index<NodeId, Box<RunnerState>>,
+    /// Their ids, in order.
+    ids: BTreeSet<NodeId>,
     notaries: BTreeSet<NodeId>,
     census: Census,
     /// The runners that have changed since they were last reviewed, or were busy then.
@@ -43,7 +50,7 @@ pub(crate) struct FleetState {
     involved: BTreeMap<JobId, BTreeSet<NodeId>>,
     /// One for each version of a program that a running job uses, and a few spare ones, in the order of their last use.
     rankings: Vec<RunnerRanking>,
-    accounts: BTreeMap<AccountId, AccountState>,
+    accounts: Index<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     eligible_accounts: Vec<AccountId>,
     /// How many workers each account has that has any, and the most cores that a worker of each eligible one has.
@@ -70,6 +77,8 @@ pub(crate) struct FleetCores {
 /// What is remembered of an account, for as long as this leader lasts.
 struct AccountState {
     workers: BTreeSet<NodeId>,
+    /// How many of them are over its limit.
+    over_limit: u32,
     /// The latest measurement of any of its workers.
     uplink: Option<(f64, Duration)>,
     blames: Blames,
@@ -97,21 +106,21 @@ pub(crate) struct RunnerRank {
 
 impl FleetState {
     pub fn get(&self, id: NodeId) -> Option<&RunnerState> {
-        self.runners.get(&id)
+        self.runners.get(&id).map(Box::as_ref)
     }
 
     /// Every runner. There may be 100,000, so nothing that happens often may go through them all.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &RunnerState> {
-        self.runners.values()
+        self.ids.iter().map(|id| &*self.runners[id])
     }
 
     pub fn notaries(&self) -> impl Iterator<Item = &RunnerState> {
-        self.notaries.iter().map(|id| &self.runners[id])
+        self.notaries.iter().map(|id| &*self.runners[id])
     }
 
     /// Those of these runners that are still here.
     pub fn those<'a>(&'a self, ids: &'a BTreeSet<NodeId>) -> impl Iterator<Item = &'a RunnerState> {
-        ids.iter().filter_map(|id| self.runners.get(id))
+        ids.iter().filter_map(|&id| self.get(id))
     }
 
     pub fn census(&self) -> &Census {
@@ -121,7 +130,7 @@ impl FleetState {
     /// The runners that a tick is to look at: all that are busy or have changed, and the next few of the others.
     pub fn take_for_review(&mut self) -> BTreeSet<NodeId> {
         let after = self.last_in_turn.map_or(Bound::Unbounded, Bound::Excluded);
-        let in_turn = self.runners.range((after, Bound::Unbounded)).chain(&self.runners).map(|(&id, _)| id);
+        let in_turn = self.ids.range((after, Bound::Unbounded)).chain(&self.ids).copied();
         let in_turn: Vec<_> = in_turn.take(IDLE_REVIEWED_PER_TICK.min(self.runners.len())).collect();
         self.last_in_turn = in_turn.last().copied();
         let reviewed = self.stirred.iter().copied().chain(in_turn).collect();
@@ -141,7 +150,7 @@ impl FleetState {
 
     /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
     pub fn ranked(&self, job: JobId, pool: SlotPool) -> impl ExactSizeIterator<Item = &RunnerState> + Clone {
-        self.ranking(job).pools[pool as usize].iter().map(|rank| &self.runners[&rank.id])
+        self.ranking(job).pools[pool as usize].iter().map(|rank| &*self.runners[&rank.id])
     }
 
     /// Those of them who are on probation.
@@ -161,7 +170,7 @@ impl FleetState {
             id,
             is_connectable: false,
         };
-        self.ranking(job).pools[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
+        self.ranking(job).pools[pool as usize].range(first..).map(|rank| &*self.runners[&rank.id])
     }
 
     pub fn cores(&self) -> FleetCores {
@@ -181,7 +190,7 @@ impl FleetState {
     }
 
     pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &RunnerState> {
-        self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &self.runners[id])
+        self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &*self.runners[id])
     }
 
     /// How many workers the median account has, of those that have any.
@@ -196,6 +205,11 @@ impl FleetState {
 
     pub fn account_size(&self, account: AccountId) -> usize {
         self.accounts.get(&account).map_or(0, |account| account.workers.len())
+    }
+
+    /// Whether an account has more workers than `usual`, or one that is over its limit.
+    pub fn is_crowded(&self, account: AccountId, usual: usize) -> bool {
+        self.accounts.get(&account).is_some_and(|it| it.workers.len() > usual || it.over_limit > 0)
     }
 
     /// The accounts from which auditors are drawn: each that has a willing worker, once.
@@ -224,6 +238,7 @@ impl FleetState {
         if let Some(account) = account {
             let account = self.accounts.entry(account).or_insert_with(|| AccountState {
                 workers: BTreeSet::new(),
+                over_limit: 0,
                 uplink: None,
                 blames: Blames::default(),
                 cores: None,
@@ -233,6 +248,7 @@ impl FleetState {
             (runner.rank_in_account, runner.turn) = (account.workers.len(), account.turn);
             // The next tick says whether the account may have so many.
             runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
+            account.over_limit += u32::from(runner.is_over_limit);
             runner.is_on_probation = account.blames.is_on_probation();
             account.workers.insert(runner.id());
             let size = account.workers.len() as u32;
@@ -241,17 +257,20 @@ impl FleetState {
             self.notaries.insert(runner.id());
         }
         self.census.replace(None, CensusEntry::of(&runner));
-        self.runners.insert(runner.id(), runner);
+        self.ids.insert(runner.id());
+        self.runners.insert(runner.id(), Box::new(runner));
     }
 
     pub fn remove(&mut self, id: NodeId) {
         self.update(id, |runner| runner.cores = 0);
         let Some(runner) = self.runners.remove(&id) else { return };
         self.census.replace(CensusEntry::of(&runner), None);
+        self.ids.remove(&id);
         self.notaries.remove(&id);
         self.involved.values_mut().for_each(|runners| _ = runners.remove(&id));
         let Some(account) = runner.account else { return };
-        let workers = &mut self.account(account).workers;
+        let AccountState { workers, over_limit, .. } = self.account(account);
+        *over_limit -= u32::from(runner.is_over_limit);
         workers.remove(&id);
         let (size, sibling) = (workers.len() as u32, workers.first().copied());
         self.account_sizes.replace(Some(size + 1), Some(size).filter(|&size| size > 0));
@@ -263,13 +282,20 @@ impl FleetState {
     /// Changes a runner, if it is here, and keeps the orders and the figures true.
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
-        let (before, offered, counted) = (ranks_of(runner), runner.offer, CensusEntry::of(runner));
-        let (was_willing, cores) = (runner.is_willing(), runner.cores);
+        let (before, counted) = (ranks_of(runner), CensusEntry::of(runner));
+        let (was_willing, cores, was_over_limit) = (runner.is_willing(), runner.cores, runner.is_over_limit);
+        let offered = runner.offer;
         change(runner);
         let after = ranks_of(runner);
-        for ranking in &mut self.rankings {
-            let with = |offer, ranks| ranking.requirements.filter(&runner.build, offer, ranks);
-            ranking.replace(with(offered, before), with(runner.offer, after));
+        if (offered, before) != (runner.offer, after) {
+            for ranking in &mut self.rankings {
+                let with = |offer, ranks| ranking.requirements.filter(&runner.build, offer, ranks);
+                ranking.replace(with(offered, before), with(runner.offer, after));
+            }
+        }
+        if let Some(account) = runner.account.filter(|_| runner.is_over_limit != was_over_limit) {
+            let count = &mut self.accounts.get_mut(&account).expect("it has a worker").over_limit;
+            *count = if was_over_limit { *count - 1 } else { *count + 1 };
         }
         self.census.replace(counted, CensusEntry::of(runner));
         if !std::mem::replace(&mut runner.is_stirred, true) {
@@ -418,7 +444,10 @@ impl FleetState {
         let requirements = Requirements::of(&job.pipeline);
         match self.rankings.iter_mut().find(|ranking| ranking.requirements == requirements) {
             Some(ranking) => _ = ranking.jobs.insert(job.id),
-            None => self.rankings.push(RunnerRanking::new(requirements, job.id, self.runners.values())),
+            None => {
+                let ranking = RunnerRanking::new(requirements, job.id, self.iter());
+                self.rankings.push(ranking);
+            }
         }
     }
 
@@ -440,7 +469,7 @@ impl FleetState {
     /// Panics unless the orders are what they would be if they were made afresh.
     pub(super) fn check_invariants(&self) {
         for ranking in &self.rankings {
-            let fresh = RunnerRanking::new(ranking.requirements.clone(), JobId(0), self.runners.values());
+            let fresh = RunnerRanking::new(ranking.requirements.clone(), JobId(0), self.iter());
             assert!(
                 (&ranking.pools, ranking.head_count) == (&fresh.pools, fresh.head_count),
                 "a ranking is stale"
@@ -465,7 +494,11 @@ impl FleetState {
                 "a runner would miss a job's end"
             );
         }
-        for (&id, account) in self.accounts.iter().filter(|(_, account)| !account.workers.is_empty()) {
+        assert_eq!(self.ids.len(), self.runners.len(), "a runner is not listed");
+        for id in self.iter().filter_map(|it| it.account).collect::<BTreeSet<_>>() {
+            let (account, over_limit) =
+                (&self.accounts[&id], self.of_account(id).filter(|it| it.is_over_limit));
+            assert_eq!(account.over_limit as usize, over_limit.count(), "an account's count is stale");
             sizes.replace(None, Some(account.workers.len() as u32));
             cores.replace(
                 None,
