@@ -152,6 +152,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [yardsticks](yardsticks.md) | Reads of an ocean and a soil, and a benchmark whose upload crosses the operator's scarce link. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [simulated-yardsticks](simulated-yardsticks.md) | The first user's job at 1 Gbit/s in the simulator, with the client's real window. |
+| [simulator-speed](simulator-speed.md) | Where the simulator spent its own time, and what a coarser model costs. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
 | [failover](failover.md) | Trying the next server: clients and notaries ask a second one as well, and workers ask it instead. |

@@ -96,6 +96,9 @@ struct Options {
     /// Takes the fleet's size and the job's widths and bytes from this output of `assay lab bench --json`, and compares
     #[arg(long, value_name = "FILE")]
     like: Option<PathBuf>,
+    /// The simulation's resolution: its step, the time between the scheduler's reviews (0 for the real one), and a link's turn
+    #[arg(long, num_args = 3, value_names = ["TICK_MS", "REVIEW_MS", "CHUNK_MS"])]
+    resolution: Option<Vec<u64>>,
     /// Prints the figures without the timeline
     #[arg(long, short)]
     quiet: bool,
@@ -186,6 +189,10 @@ impl Options {
         profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
         profile.sites = self.sites;
+        if let Some(given) = &self.resolution {
+            let timing = &mut profile.timing;
+            [timing.tick, timing.review, timing.chunk] = [0, 1, 2].map(|at| Duration::from_millis(given[at]));
+        }
         profile.upload_cores = self.upload_cores.unwrap_or(profile.upload_cores);
         profile = match self.leg {
             Leg::Unchecked => profile.unchecked(),
@@ -282,6 +289,7 @@ fn main() {
         "no table proven for {:.0} s at most; {} rescues; made again while still held, by stage: {:?}",
         run.standstill_seconds, run.rescues, run.copies
     );
+    println!("notaries' share of the runs, by input bytes: {:.4}", run.notary_run_share);
     println!("{:.2} of the roofline: {}", run.time_vs_roofline(), run.roofline);
     println!("from a third of the way on: {}", run.eta_errors);
     if let Some((_, leg)) = options.real() {

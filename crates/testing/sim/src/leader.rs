@@ -161,10 +161,13 @@ impl Sim {
             leader.scheduler.handle(&leader.ledger, now, event);
         }
         let effects = leader.scheduler.step(&leader.ledger, now);
-        // The check visits everything, so a large grid has it in only some of its steps.
+        // A leader whose review takes a quarter of that time waits for the rest.
+        leader.scheduler.note_step_time(self.timing.review / 4);
+        // The check visits everything, so a large grid has it in only some of its steps, and a coarse one in fewer still.
         leader.unchecked_steps += 1;
+        let steps_per_review = self.timing.review.div_duration_f64(self.timing.tick).max(1.0) as u64;
         let tasks: u64 = leader.ledger.running_jobs().map(|job| job.progress.tasks).sum();
-        if leader.unchecked_steps * CHECKED_SIZE_MAX >= tasks + self.nodes.len() as u64 {
+        if leader.unchecked_steps * CHECKED_SIZE_MAX >= (tasks + self.nodes.len() as u64) * steps_per_review {
             leader.unchecked_steps = 0;
             leader.scheduler.check_invariants();
         }

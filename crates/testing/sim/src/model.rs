@@ -49,6 +49,8 @@ impl MachineModel {
 pub struct Timing {
     /// The step of the simulation, and the time that a message or a log entry takes.
     pub tick: Duration,
+    /// The least time between two of the scheduler's reviews of the whole grid. Longer is coarser, and faster to simulate.
+    pub review: Duration,
     /// The interval between a session's heartbeats.
     pub heartbeat: Duration,
     /// How long an uplink serves one request before it looks at the others. Longer is coarser, and faster to simulate.
@@ -95,6 +97,7 @@ impl Default for Timing {
         let millis = Duration::from_millis;
         Self {
             tick: millis(20),
+            review: Duration::ZERO,
             heartbeat: millis(400),
             chunk: millis(100),
             round_trip: millis(10),

@@ -122,6 +122,7 @@ impl Profile {
             costs: Costs::FULL_SIZE,
             timing: Timing {
                 tick: millis(500),
+                review: Duration::ZERO,
                 heartbeat: millis(2500),
                 chunk: millis(400),
                 round_trip: millis(60),

@@ -1,15 +1,19 @@
 //! The first user's job: diverse reads, behind an operator's link that is scarce.
 
+use std::time::Duration;
+
 use assay_tidewater::{
     Params,
     plan::{self, Overrides},
 };
 
 use super::{Costs, Pace, Profile, SUMMARY_FAN_IN, Start, job_at};
-use crate::{JobModel, MachineModel, profile::Liars};
+use crate::{JobModel, MachineModel, Timing, profile::Liars};
 
 /// The parts of a long pipe grow to the most that a notary takes.
 const PIPE_PART_BYTES: u64 = 128 << 20;
+/// The window over which the scheduler measures rates. A real leader reviews more often: see journal/simulator-speed.md.
+const REVIEW: Duration = Duration::from_millis(12_500);
 
 impl Profile {
     /// The target job, behind a link of so many Mbit/s. The first user has [`Costs::OCEAN`] and 1,000.
@@ -18,7 +22,8 @@ impl Profile {
         let (bases, each) = (like.bases(), link_mbit / like.notaries as f64);
         let notary = MachineModel { down_mbit: each, up_mbit: each, ..like.notary };
         let pace = Pace::Windowed { notaries: like.notaries };
-        Self { costs, notary, pace, ..like }.planned(bases, Overrides::default())
+        let timing = Timing { review: REVIEW, ..like.timing };
+        Self { costs, notary, pace, timing, ..like }.planned(bases, Overrides::default())
     }
 
     /// Five times the reads on four times the workers. They come through pipes, with no declared size.
