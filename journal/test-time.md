@@ -31,6 +31,7 @@ None was timed by itself on an idle machine. These follow from the run above.
 | Lints, installs and the previous release beside the build | They fill the cores that the build's narrow stretches leave idle. `make` gives all the cargos one job for each core, so a small machine is not flooded. |
 | No incremental compilation in CI | 5.5 GB of disk. |
 | minimap2 and seqtk are built beforehand | Only 11 s and 7 s, where we had guessed minutes. But their tests now need no network. |
+| `./test --quick` | For a newcomer: 12 CPU-minutes from a cold start. It took 9 min 39 s on four cores that were shared with other work. |
 
 ## What went wrong, and what we left
 
