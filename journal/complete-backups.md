@@ -24,6 +24,9 @@ The mark `CATCHING-UP` went, with the disk's age, the wait for a running notary,
 Some checks stay, since they guard what is not counted. A disk that began empty is still not saved until it has its share, or the backup would have fewer copies than the grid. A store that goes away or is migrated while it is read is still
 refused, since its stamp and its records of finalization are in no listing. A bucket's checks stay, since the operator's own copy cannot be counted.
 
+An independent check of this design found three gaps, none of them in the sum itself: [only the client asked for it](bugs/old-client-ends-unchecked-backup.md), [it left out open uploads](bugs/complete-backup-lacks-open-upload.md), and
+[it could include a file whose save had failed](bugs/deleted-file-still-counts.md).
+
 ## Costs and limits
 
 - Every coordinator must answer each `backup-host`, and run 0.9.0. Before, one that died after its host was saved held up nothing.

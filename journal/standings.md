@@ -14,5 +14,5 @@
 ## Limits
 
 - A ledger of format 5 takes no such command. After the restore of an earlier release's backup, the result is public until `assay cluster activate`, and [nothing can be published](bugs/activate-hides-published-result.md) before that.
-- A result for which no list vouches [is hidden](bugs/unpublished-before-activate-returns.md), whether or not it was unpublished.
+- A result for which no list vouches [is hidden](bugs/unpublished-before-activate-returns.md), whether or not it was unpublished. Lists vouch only if [a majority's have survived](bugs/stale-list-vouches-for-unpublished.md).
 - If only an old list survives, it hides a result that was published again, or suspends an account that was pardoned. One command mends either, and nothing is lost.

@@ -31,6 +31,11 @@ impl Standing {
     pub fn barred(self) -> Self {
         Self { is_barred: true, ..self }
     }
+
+    /// Barred until it is next admitted, whatever list turns up late: none has counted four billion more admissions.
+    pub fn barred_over_any_list(self) -> Self {
+        Self { admissions: self.admissions.saturating_add(1 << 32), is_barred: true }
+    }
 }
 
 pub(crate) type Standings = OrdMap<Barrable, Record>;

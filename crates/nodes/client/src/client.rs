@@ -236,7 +236,12 @@ impl Client {
         self.post_edit("/v1/backup", &assay_api::BackupId { id }).await
     }
 
-    /// Ends this backup, so that the notaries delete again.
+    /// Gives this backup up, so that the notaries delete again.
+    pub async fn abandon_backup(&self, id: u64) -> Result<(), Error> {
+        self.post_edit("/v1/backup/end?abandon=true", &assay_api::BackupId { id }).await
+    }
+
+    /// Ends a backup whose hosts have all been saved. It is refused unless their files have all that it needs.
     pub async fn end_backup(&self, id: u64) -> Result<(), Error> {
         self.post_edit("/v1/backup/end", &assay_api::BackupId { id }).await
     }

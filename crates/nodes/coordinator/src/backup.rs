@@ -14,9 +14,10 @@ use std::{
 };
 
 use anyhow::ensure;
+use assay_dataflow::JobId;
 use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
-use assay_protocol::{Member, Roster};
+use assay_protocol::{Member, Roster, StorageState};
 use assay_raft::recovery::LogPosition;
 use tokio::task::spawn_blocking;
 
@@ -182,7 +183,7 @@ async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
     tokio::fs::create_dir(&draft).await?;
     // The copy is of some moment between these two readings, and a job may end meanwhile.
     let states = |ledger: &Ledger| {
-        BTreeMap::from_iter(ledger.stored_jobs().map(|(job, _)| (job, ledger.storage_state(job))))
+        BTreeMap::from_iter(ledger.stored_jobs().map(|(job, _)| (job, state_to_save(ledger, job))))
     };
     let before = shared.replica.peek(|ledger| states(ledger));
     shared.replica.copy_files(draft.clone()).await?;
@@ -205,6 +206,13 @@ async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
         sync_folder(&dir)
     };
     spawn_blocking(finish).await?
+}
+
+/// An upload's finished sources were confirmed as saved, and nobody sends them again. So they are needed as a kept input is.
+fn state_to_save(ledger: &Ledger, job: JobId) -> StorageState {
+    let Some(upload) = ledger.upload(job) else { return ledger.storage_state(job) };
+    let parts = upload.sources.iter().flatten().flat_map(|source| source.parts.iter().copied());
+    StorageState::Kept { parts: Arc::new(parts.collect()), listing: None }
 }
 
 /// Windows cannot open a folder, and journals names by itself.

@@ -5,7 +5,8 @@
 //! it answers any request or admits any worker. The list also keeps those whom its ledger does not know, since another backup may.
 //! It has the [`Standing`] of accounts and of published results too, which an old list cannot take back.
 //!
-//! No backup knows what was unpublished after it. So after a whole restore a result stays public only if some list vouches for that.
+//! No backup knows what was unpublished after it. So after a whole restore a result stays public only if the lists of a majority
+//! have survived, and vouch for that. Fewer may all have been down at the time.
 
 pub(crate) mod peers;
 
@@ -67,6 +68,13 @@ struct List {
     /// Whether a restore has left it, or any list that it includes, and the ledger has yet to be held against that.
     #[serde(default)]
     is_of_restore: bool,
+    /// False on a new disk. Release 0.8.0 wrote no list for one.
+    #[serde(default = "yes")]
+    has_followed_ledger: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 impl List {
@@ -81,6 +89,7 @@ impl List {
         self.standings.extend(other.standings);
         self.dormant.extend(other.dormant);
         self.is_of_restore |= other.is_of_restore;
+        self.has_followed_ledger |= other.has_followed_ledger;
         // Of equal keys the map keeps the last, which is the latest.
         self.standings = BTreeMap::from_iter(self.standings).into_iter().collect();
         self
@@ -114,6 +123,7 @@ impl List {
                 .map(|(_, it)| it.name.clone())
                 .collect(),
             standings: ledger.standings().collect(),
+            has_followed_ledger: true,
             ..Self::default()
         }
     }
@@ -146,7 +156,7 @@ impl List {
         let published = ledger.jobs().filter(|job| job.publication.is_some());
         let bars = published.map(|job| Barrable::Result(job.id)).filter_map(|result| {
             let own = own.get(&result).copied().unwrap_or_default();
-            (listed.get(&result) < Some(&own)).then(|| (result, own.barred()))
+            (listed.get(&result) < Some(&own)).then(|| (result, own.barred_over_any_list()))
         });
         Self { standings: bars.collect(), ..Self::default() }
     }

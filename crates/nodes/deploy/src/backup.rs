@@ -123,13 +123,13 @@ impl BackupHost {
 
         let coordinators =
             notary.as_ref().zip(client).map(|(it, client)| Coordinators::new(client, &it.roster, id));
-        let (mut saved, mut audit, mut bucket) = (BackupContents::default(), None, None);
+        let (mut nothing, mut audit, mut bucket) = (BackupContents::default(), None, None);
         if let Some((notary, coordinators)) = notary.zip(coordinators.as_ref()) {
             let needs = coordinators.needs().await?;
-            saved = BackupContents::lacking(&needs);
+            nothing = BackupContents::lacking(&needs);
             match notary.store {
                 None => audit = Some(BackupAudit::new(notary.store_on_disks(Store::read_only)?, needs)),
-                Some(_) if self.bucket_is_copied => saved.leaves_bucket_out = true,
+                Some(_) if self.bucket_is_copied => {}
                 Some(store) => bucket = Some(BucketOfNotary { bucket: store, dir: notary.dir, needs }),
             }
         }
@@ -139,11 +139,12 @@ impl BackupHost {
         let (draft, Observers { watch, audit }) = tokio::task::spawn_blocking(save).await?;
         let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
         watch.check()?;
+        let mut saved = nothing.clone();
         match audit {
             Some(audit) => saved = audit.contents(),
             // Its reading fails for any needed object that it does not find whole.
             None if has_bucket => saved.note_all(),
-            None => {}
+            None => saved.leaves_bucket_out = self.bucket_is_copied,
         }
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
@@ -156,14 +157,20 @@ impl BackupHost {
                 "a new format has been activated meanwhile. {AFTER_MIGRATION}"
             );
         }
+        if let Some(coordinators) = &coordinators {
+            coordinators.withdraw(&nothing).await.context("the host is not saved: try again")?;
+        }
         match draft {
             Some(draft) => keep(draft, &self.file),
             None => Ok(end_archive(io::stdout())?),
         }
         .with_context(|| format!("cannot write {}", self.file.display()))?;
         if let Some((asker, coordinators)) = asker.as_ref().zip(coordinators) {
-            coordinators.tell(&saved).await.context("the file does not count: delete it, and try again")?;
-            ensure!(asker.ask(&Ask::BackedUp(id)).await? == Reply::BackedUp(true), overtaken);
+            let unsure =
+                "the file is whole, and may count already: keep it until this host has been saved again";
+            coordinators.tell(&saved).await.context(unsure)?;
+            let noted = asker.ask(&Ask::BackedUp(id)).await.context(unsure)?;
+            ensure!(noted == Reply::BackedUp(true), overtaken);
         }
         eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
         Ok(())

@@ -1,6 +1,7 @@
 //! Asking the coordinators what a backup needs, and telling them which of it a host has saved.
 //!
-//! Every one must answer. Each has its own copy of the ledger, and one that missed a host's second file would count its first.
+//! Every one must answer before a file is finished. Each has its own copy of the ledger, and none may go on counting a host's
+//! earlier file. After that, one that does not hear of the new file only counts too little.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -41,11 +42,25 @@ impl Coordinators {
         all.context("no coordinator has its ledger for this backup any more: abandon it, and begin another")
     }
 
-    pub async fn tell(&self, contents: &BackupContents) -> Result<()> {
+    /// Has each stop counting this host's earlier file, by telling it of one that has `nothing`.
+    pub async fn withdraw(&self, nothing: &BackupContents) -> Result<()> {
         for member in &self.members {
-            self.call::<()>(member, coordinator_path::BACKUP_CONTENTS, &(self.backup, contents)).await?;
+            self.tell_one(member, nothing).await?;
         }
         Ok(())
+    }
+
+    /// Succeeds if any has heard it: the file then counts, and a failure would have it thrown away.
+    pub async fn tell(&self, contents: &BackupContents) -> Result<()> {
+        let mut outcome = Err(anyhow!("the settings name no coordinator"));
+        for member in &self.members {
+            outcome = outcome.or(self.tell_one(member, contents).await);
+        }
+        outcome
+    }
+
+    async fn tell_one(&self, member: &Member, contents: &BackupContents) -> Result<()> {
+        self.call(member, coordinator_path::BACKUP_CONTENTS, &(self.backup, contents)).await
     }
 
     async fn call<R: DeserializeOwned>(

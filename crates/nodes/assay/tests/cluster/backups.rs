@@ -1,6 +1,6 @@
 //! The runbook's backup, taken one host at a time on a grid that works, restores every job that was acknowledged before it.
 
-use std::{fs, io::Read, process::Stdio, time::Duration};
+use std::{fs, io::Read, path::PathBuf, process::Stdio, time::Duration};
 
 use assay_lab::{
     Cluster, Role, RunToEnd,
@@ -194,6 +194,9 @@ fn a_backup_is_complete_only_once_the_latest_files_have_all_that_its_ledger_need
     on_host(&cluster, 0, "backup-host second.tar").unwrap();
     let refusal = run(&cluster, "cluster end-backup").unwrap_err();
     assert!(refusal.contains("not complete") && refusal.contains(&job.to_string()), "{refusal}");
+    // A client of 0.8.0 sends only this.
+    let backup = block_on(cluster.client().backup()).unwrap().unwrap().id;
+    assert!(block_on(cluster.client().end_backup(backup)).unwrap_err().to_string().contains("not complete"));
 
     fs::rename(aside, folder).unwrap();
     save_host(&cluster, 0).unwrap();
@@ -202,6 +205,48 @@ fn a_backup_is_complete_only_once_the_latest_files_have_all_that_its_ledger_need
     assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
     restore(&mut cluster, 1);
     fetch(&cluster, job);
+}
+
+/// Opens an upload, finishes one of its two sources, and begins a backup. Returns the upload's folder at the first notary.
+fn begin_backup_of_an_open_upload(cluster: &Cluster) -> PathBuf {
+    let (reads, job) = (Reads::new("100K", 1), run(cluster, "job open --sources 2").unwrap());
+    run(cluster, &format!("job add {} --source 0 {}", job.trim(), reads.file.display())).unwrap();
+    let dir = cluster.node("notary-0").unwrap().dir.clone();
+    until("the disk to count", TIMEOUT, || Ok((!dir.join("REFILLING").exists()).then_some(()))).unwrap();
+    run(cluster, "cluster begin-backup").unwrap();
+    dir.join("store").join(job.trim())
+}
+
+#[test]
+fn a_backup_that_lacks_a_finished_source_of_an_open_upload_can_only_be_abandoned() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let folder = begin_backup_of_an_open_upload(&cluster);
+    cluster.kill("notary-0");
+    fs::remove_dir_all(folder).unwrap();
+    save_host(&cluster, 0).unwrap();
+    assert!(run(&cluster, "cluster end-backup").unwrap_err().contains("not complete"));
+    assert!(run(&cluster, "cluster end-backup --abandon").unwrap().contains("is given up"));
+    assert_eq!(block_on(cluster.client().backup()).unwrap(), None);
+}
+
+#[test]
+fn a_save_that_one_coordinator_does_not_record_leaves_no_file_and_counts_at_none() {
+    let mut cluster = cluster("--coordinators 3 --notaries 1 --workers 0");
+    let (folder, aside) = (begin_backup_of_an_open_upload(&cluster), cluster.dir().join("aside"));
+    cluster.kill("notary-0");
+    fs::rename(&folder, &aside).unwrap();
+    on_host(&cluster, 0, "backup-host first.tar").unwrap();
+    fs::rename(aside, folder).unwrap();
+
+    let records = cluster.node("coordinator-2").unwrap().dir.join("backup.contents");
+    fs::remove_dir_all(&records).and_then(|()| fs::write(&records, "in the way")).unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("coordinator-2"));
+    assert!(run(&cluster, "cluster end-backup").unwrap_err().contains("not complete"));
+    assert!(!cluster.dir().join("host-0.tar").exists());
+
+    fs::remove_file(records).unwrap();
+    save_host(&cluster, 0).unwrap();
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
 }
 
 #[test]

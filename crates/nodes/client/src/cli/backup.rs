@@ -4,14 +4,13 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{Backup, Cause};
 use tokio::time::{Instant, sleep};
 
-use super::output::{Printer, count};
+use super::output::Printer;
 use crate::{
     Client, Error,
     params::{LEDGERS_POLL_EVERY, LEDGERS_WAIT_MAX},
 };
 
 const OVERTAKEN: &str = "somebody else has ended this backup, or begun another";
-const JOBS_NAMED_MAX: usize = 10;
 
 pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()> {
     // JSON's readers can be relied on for 53 bits.
@@ -25,7 +24,7 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
             return output.print(&backup, format!("Backup {id} has begun, with every job so far.\n{next}"));
         }
         if began.elapsed() > LEDGERS_WAIT_MAX {
-            client.end_backup(id).await?;
+            client.abandon_backup(id).await?;
             bail!(
                 "the backup is given up, since {} did not copy the ledger. See `assay cluster status`, and that node's log",
                 backup.ledgers_due.join(" and ")
@@ -37,40 +36,34 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
 
 pub(super) async fn end(client: &Client, abandon: bool, output: Printer) -> anyhow::Result<()> {
     let backup = client.backup().await?.context("no backup is under way")?;
-    let verdict = match verdict(client, &backup).await {
-        Err(_) if abandon => "is given up, and its files cannot restore the grid",
+    let verdict = match complete(client, &backup).await {
+        Err(_) if abandon => {
+            client.abandon_backup(backup.id).await?;
+            "is given up, and its files cannot restore the grid"
+        }
         verdict => verdict?,
     };
-    client.end_backup(backup.id).await?;
     output.print(&backup, format!("Backup {} {verdict}.", backup.id))
 }
 
-/// Fails unless the hosts' files have everything that the backup needs.
-async fn verdict(client: &Client, backup: &Backup) -> anyhow::Result<&'static str> {
+/// Ends the backup if the hosts' files have everything that it needs, and says how sure that is.
+async fn complete(client: &Client, backup: &Backup) -> anyhow::Result<&'static str> {
     ensure!(
         backup.stores_due.is_empty(),
         "the backup lacks {}. Run `assay backup-host FILE` there, or give it up with --abandon",
         backup.stores_due.join(", ")
     );
-    let check = match client.check_backup().await {
+    let verdict = match client.check_backup().await {
         Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
-            return Ok("has every host's file. Before 0.9.0 a grid cannot check that those hold everything");
+            "has every host's file. Before 0.9.0 a grid cannot check that those hold everything"
         }
-        check => check?.filter(|check| check.id == backup.id).context(OVERTAKEN)?,
+        check => match check?.filter(|check| check.id == backup.id).context(OVERTAKEN)?.leaves_bucket_out {
+            true => "is complete, provided that your own copy of the bucket is: no host's file has it",
+            false => "is complete",
+        },
     };
-    if check.leaves_bucket_out {
-        return Ok("is complete, provided that your own copy of the bucket is: no host's file has it");
-    }
-    let named = Vec::from_iter(check.jobs_lacking.iter().take(JOBS_NAMED_MAX).map(ToString::to_string));
-    ensure!(
-        named.is_empty(),
-        "the backup is not complete: no host's file has a good copy of some of the data of {}, such as {}. Keep your earlier \
-         backup. Let the grid settle, and run `assay backup-host` again on the hosts, to new files. If the status says that \
-         data is lost, restore those jobs' files first, or delete the jobs and begin another backup. --abandon gives this one up",
-        count(check.jobs_lacking.len() as u64, "job"),
-        named.join(" ")
-    );
-    Ok("is complete")
+    client.end_backup(backup.id).await?;
+    Ok(verdict)
 }
 
 /// Nothing, unless a backup is under way.

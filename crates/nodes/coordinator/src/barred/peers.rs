@@ -31,11 +31,15 @@ pub(crate) async fn log_peers_lists(shared: &Shared) -> anyhow::Result<()> {
         is_unconfirmed && barred.may_be_restored()
     };
     if replica.read(|ledger| is_due(ledger)).await? {
-        let theirs = gather(shared).await?;
+        let (theirs, own) = (gather(shared).await?, own_list(shared).await);
+        let survivors = theirs.iter().chain([&own]).filter(|list| list.has_followed_ledger).count();
+        let theirs = theirs.into_iter().fold(List::default(), List::union);
         log(shared, &theirs).await?;
-        let all = theirs.union(own_list(shared).await);
+        let all = theirs.union(own);
         if all.is_of_restore {
-            hide_unvouched(shared, &all).await?;
+            // By the settings, since the grid may have grown after the backup.
+            let can_vouch = survivors >= majority(shared.config.raft_members().count());
+            hide_unvouched(shared, &if can_vouch { all } else { List::default() }).await?;
         }
     }
     barred.has_peers_lists.store(true, SeqCst);
@@ -59,16 +63,19 @@ async fn hide_unvouched(shared: &Shared, list: &List) -> anyhow::Result<()> {
 async fn own_list(Shared { barred, .. }: &Shared) -> List {
     match barred.before_restore.as_ref().filter(|_| !barred.is_logged.load(SeqCst)) {
         Some(unlogged) => unlogged.clone(),
-        None => List { standings: barred.current.lock().await.list.standings.clone(), ..List::default() },
+        None => {
+            let List { ref standings, has_followed_ledger, .. } = barred.current.lock().await.list;
+            List { standings: standings.clone(), has_followed_ledger, ..List::default() }
+        }
     }
 }
 
-async fn gather(shared: &Shared) -> anyhow::Result<List> {
+async fn gather(shared: &Shared) -> anyhow::Result<Vec<List>> {
     let Shared { config, replica, .. } = shared;
     let answers = ask_peers(config).await.into_values().flatten();
     let lists = Vec::from_iter(answers.filter_map(|json| serde_json::from_str::<List>(&json).ok()));
     ensure!(lists.len() + 1 >= majority(replica.voters().len()), "too few coordinators have answered");
-    Ok(lists.into_iter().fold(List::default(), List::union))
+    Ok(lists)
 }
 
 /// The names of the other coordinators that run a release from before 0.8.0. Only those lack this route.

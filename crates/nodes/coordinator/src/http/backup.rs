@@ -1,17 +1,25 @@
 //! Beginning and ending a [backup](assay_ledger::Backup).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use assay_api::{Backup, BackupCheck, BackupId, Cause};
+use assay_api::{Backup, BackupCheck, BackupId, Cause, Problem};
 use assay_commitment::NodeId;
 use assay_ledger::{Action, Ledger};
 use assay_protocol::Roster;
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Query, State},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{
     Api, JsonReply,
     auth::{ActingOperator, Reader},
 };
+use crate::shared::Shared;
+
+const JOBS_NAMED_MAX: usize = 10;
 
 /// Show the backup that is under way, or null.
 #[utoipa::path(get, path = "/v1/backup", tag = "grid", responses((status = OK, body = Option<Backup>)))]
@@ -35,21 +43,55 @@ pub async fn begin_backup(
 /// Hold what the hosts have saved for the backup that is under way against all that it needs. Null if none is under way.
 #[utoipa::path(get, path = "/v1/backup/check", tag = "grid", responses((status = OK, body = Option<BackupCheck>)))]
 pub async fn check_backup(State(shared): Api, Reader(ledger): Reader) -> JsonReply<Option<BackupCheck>> {
-    let id = ledger.backup().map(|backup| backup.id);
-    let check = move || id.map(|id| crate::backup::contents::check(&shared.config, id)).transpose();
-    let checked = tokio::task::spawn_blocking(check).await;
-    checked.map_err(|why| Cause::Unavailable.because(why))?.map(Json)
+    let Some(backup) = ledger.backup() else { return Ok(Json(None)) };
+    Ok(Json(Some(check(shared, backup.id).await?)))
 }
 
-/// End this backup, whether or not every host has been saved.
-#[utoipa::path(post, path = "/v1/backup/end", tag = "admin", responses((status = OK)))]
+async fn check(shared: Arc<Shared>, id: u64) -> Result<BackupCheck, Problem> {
+    let checked = tokio::task::spawn_blocking(move || crate::backup::contents::check(&shared.config, id));
+    checked.await.map_err(|why| Cause::Unavailable.because(why))?
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EndQuery {
+    /// Give the backup up, whatever its files lack.
+    #[serde(default)]
+    abandon: bool,
+}
+
+/// End this backup. While a host is still due, that gives it up. Once none is, it is refused unless the hosts' files have all that
+/// the backup needs.
+#[utoipa::path(post, path = "/v1/backup/end", tag = "admin", params(EndQuery), responses((status = OK)))]
 pub async fn end_backup(
     State(shared): Api,
     ActingOperator(operator): ActingOperator,
+    Query(EndQuery { abandon }): Query<EndQuery>,
     Json(BackupId { id }): Json<BackupId>,
 ) -> JsonReply<()> {
+    let looks_complete = operator.ledger.backup().is_some_and(|it| it.id == id && it.stores_due.is_empty());
+    if looks_complete && !abandon {
+        refuse_if_lacking(check(shared.clone(), id).await?)?;
+    }
     operator.order(&shared, Action::EndBackup(id)).await?;
     Ok(Json(()))
+}
+
+fn refuse_if_lacking(
+    BackupCheck { jobs_lacking, leaves_bucket_out, .. }: BackupCheck,
+) -> Result<(), Problem> {
+    if jobs_lacking.is_empty() || leaves_bucket_out {
+        return Ok(());
+    }
+    let named = Vec::from_iter(jobs_lacking.iter().take(JOBS_NAMED_MAX).map(ToString::to_string));
+    Err(Cause::Conflict.because(format!(
+        "the backup is not complete: no host's file has a good copy of some of the data of {} of its jobs, such as {}. Keep your \
+         earlier backup. Let the grid settle, and run `assay backup-host` again on the hosts, to new files. If the status says that \
+         data is lost, restore those jobs' files first, or delete the jobs and begin another backup. With a client of 0.9.0 or \
+         later, --abandon gives this one up",
+        jobs_lacking.len(),
+        named.join(" ")
+    )))
 }
 
 pub(super) fn describe(ledger: &Ledger, roster: &Roster) -> Option<Backup> {

@@ -241,3 +241,36 @@ fn after_a_restore_that_no_list_survives_nothing_is_public_until_it_is_published
     let page = block_on(async { reqwest::get(format!("{url}/{public}")).await?.text().await });
     assert!(page.unwrap().contains("Cited"));
 }
+
+#[test]
+fn the_only_list_left_makes_nothing_public_since_its_host_may_have_missed_a_withdrawal() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 1");
+    let job = finished_job(&cluster, 1);
+    run(&cluster, &format!("job publish {job}")).unwrap();
+    back_up(&cluster, 3);
+    // So the old list is ahead of the backup.
+    run(&cluster, &format!("job publish {job} --title Cited")).unwrap();
+    let dirs = [0, 1, 2].map(|host| cluster.node(&format!("coordinator-{host}")).unwrap().dir.clone());
+    let list = || fs::read_to_string(dirs[2].join("BARRED"));
+    until("the list", TIMEOUT, || Ok(list()?.contains(r#""admissions":2"#).then_some(()))).unwrap();
+    stop(&mut cluster, 2);
+    run(&cluster, "job list").and_then(|_| run(&cluster, &format!("job unpublish {job}"))).unwrap();
+
+    for host in 0..2 {
+        stop(&mut cluster, host);
+        cluster.destroy(&format!("coordinator-{host}")).unwrap();
+    }
+    for host in 0..3 {
+        on_host(&cluster, host, &format!("restore --whole-grid --incarnation second host-{host}.tar"))
+            .unwrap();
+    }
+    (0..3).for_each(|host| start(&mut cluster, host));
+    let are_logged = || Ok(dirs.iter().all(|dir| !dir.join("BARRED.before-restore").exists()).then_some(()));
+    until("every list to be logged", TIMEOUT, are_logged).unwrap();
+    cluster.await_trusted().unwrap();
+    let url = format!("{}/v1/public/results/{job}", cluster.manifest().api[0]);
+    let page = || block_on(reqwest::get(&url)).unwrap().status().as_u16();
+    assert_eq!(page(), 404);
+    run(&cluster, &format!("job publish {job}")).unwrap();
+    assert_eq!(page(), 200);
+}
