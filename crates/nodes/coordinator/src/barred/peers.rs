@@ -14,10 +14,15 @@ use assay_raft::recovery::majority;
 use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{List, log};
-use crate::{Config, params::PEERS_TIMEOUT, shared::Shared};
+use super::{List, log, save, try_to_save};
+use crate::{
+    Config,
+    params::{BARRED_SAVE_WAIT_MAX, PEERS_TIMEOUT},
+    shared::Shared,
+};
 
 const PATH: &str = "/unlogged-bars";
+const SAVE_PATH: &str = "/save-bars";
 /// About half a million tokens.
 const LIST_BYTES_MAX: usize = 64 << 20;
 
@@ -78,6 +83,32 @@ async fn gather(shared: &Shared) -> anyhow::Result<Vec<List>> {
     Ok(lists)
 }
 
+/// Saves this list and enough others that any majority which survives has one of them. If they fail, the order holds all the same.
+pub(crate) async fn save_at_majority(shared: &Shared) {
+    let config = &shared.config;
+    let (client, mut calls) = (Client::new(&config.key, Default::default()), JoinSet::new());
+    for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
+        let client = client.clone();
+        calls.spawn(timeout(BARRED_SAVE_WAIT_MAX, async move {
+            client.call::<_, bool>(&member.peer, SAVE_PATH, &(), LIST_BYTES_MAX).await
+        }));
+    }
+    save(shared).await;
+    let mut saved = 1;
+    while saved < majority(config.raft_members().count())
+        && let Some(answer) = calls.join_next().await
+    {
+        saved += usize::from(matches!(answer, Ok(Ok(Ok(true)))));
+    }
+}
+
+/// A list must not follow a restored ledger before that has been held against the others, or it would vouch for all of it.
+async fn save_for_peer(shared: &Shared) -> bool {
+    shared.barred.check_is_logged().is_ok()
+        && shared.replica.read(|_| ()).await.is_ok()
+        && try_to_save(shared).await.is_ok()
+}
+
 /// The names of the other coordinators that run a release from before 0.8.0. Only those lack this route.
 pub(crate) async fn of_earlier_releases(config: &Config) -> Vec<&str> {
     let answers = ask_peers(config).await;
@@ -106,8 +137,10 @@ async fn ask_peers(config: &Config) -> BTreeMap<NodeId, Result<String, Error>> {
 
 /// The other side of [`log_peers_lists`]. It sends JSON, as the file has it, so that a list may gain fields.
 pub(crate) fn routes(shared: Arc<Shared>) -> Router {
+    let saver = shared.clone();
+    let save = async move || Postcard(save_for_peer(&saver).await);
     let unlogged = async move || {
         Postcard(serde_json::to_string(&own_list(&shared).await).expect("our own types always serialize"))
     };
-    Router::new().route(PATH, post(unlogged))
+    Router::new().route(PATH, post(unlogged)).route(SAVE_PATH, post(save))
 }

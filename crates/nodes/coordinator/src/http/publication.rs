@@ -65,7 +65,7 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
     let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
     submitter.may_change(job)?;
     submitter.order(&shared, Action::SetPublication(job, None)).await?;
-    crate::barred::save(&shared).await;
+    crate::barred::peers::save_at_majority(&shared).await;
     Ok(Json(()))
 }
 

@@ -258,6 +258,7 @@ fn the_only_list_left_makes_nothing_public_since_its_host_may_have_missed_a_with
 
     for host in 0..2 {
         stop(&mut cluster, host);
+        assert!(fs::read_to_string(dirs[host].join("BARRED")).unwrap().contains(r#""is_barred":true"#));
         cluster.destroy(&format!("coordinator-{host}")).unwrap();
     }
     for host in 0..3 {
