@@ -90,13 +90,13 @@ impl Missing {
 
     /// The sources that have not wholly arrived, in order.
     pub fn sources(&self) -> impl Iterator<Item = u32> {
-        set_bits(self.bits.iter().copied())
+        set_bits(words(&self.bits))
     }
 
     /// The sources whose share may be different in `other`, in order. Only those that both know of are named.
     pub fn differences(&self, other: &Self) -> Vec<u32> {
-        let theirs = other.bits.iter().copied().chain(std::iter::repeat(0));
-        let flipped = set_bits(self.bits.iter().zip(theirs).map(|(ours, theirs)| ours ^ theirs));
+        let theirs = words(&other.bits).chain(std::iter::repeat(0));
+        let flipped = set_bits(words(&self.bits).zip(theirs).map(|(ours, theirs)| ours ^ theirs));
         let partial = self.partial.iter().chain(&other.partial).map(|&(source, _)| source);
         let is_known =
             |&at: &u32| at as usize / 8 < self.bits.len() && other.known.is_none_or(|end| at < end);
@@ -112,10 +112,19 @@ impl Missing {
     }
 }
 
-fn set_bits(bytes: impl Iterator<Item = u8>) -> impl Iterator<Item = u32> {
-    let in_byte =
-        |(at, byte): (u32, u8)| (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * at + bit);
-    (0..).zip(bytes).filter(|&(_, byte)| byte != 0).flat_map(in_byte)
+/// The leader goes through every report, and few of a reducer's thousands of bits change from one to the next.
+fn words(bits: &[u8]) -> impl Iterator<Item = u64> {
+    let (whole, rest) = bits.as_chunks();
+    let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+    whole.iter().map(|&bytes| u64::from_le_bytes(bytes)).chain([last])
+}
+
+fn set_bits(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
+    let in_word = |(at, word): (u32, u64)| {
+        let without_lowest = |&word: &u64| Some(word & (word - 1)).filter(|&rest| rest != 0);
+        std::iter::successors(Some(word), without_lowest).map(move |word| 64 * at + word.trailing_zeros())
+    };
+    (0..).zip(words).filter(|&(_, word)| word != 0).flat_map(in_word)
 }
 
 #[cfg(test)]

@@ -1,6 +1,10 @@
 //! A modelled runner.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use assay_commitment::{Hash, NodeId, Signed};
 use assay_liveness::FailureDetector;
@@ -18,6 +22,9 @@ use crate::{
 
 /// A runner's place in the simulation.
 pub type NodeIndex = usize;
+
+/// Runners share it, so that a look at all of them stays in the cache.
+static BUILD: LazyLock<Arc<Build>> = LazyLock::new(|| Build::current([("model", 1)]).into());
 
 /// A worker or a notary.
 pub(crate) struct SimNode {
@@ -94,7 +101,7 @@ impl SimNode {
             id: NodeId::from_bytes(id),
             seed,
             is_notary,
-            build: Arc::new(Build::current([("model", 1)])),
+            build: BUILD.clone(),
             machine,
             behaviour,
             is_behind_carrier: false,
