@@ -256,9 +256,9 @@ fn the_only_list_left_makes_nothing_public_since_its_host_may_have_missed_a_with
     stop(&mut cluster, 2);
     run(&cluster, "job list").and_then(|_| run(&cluster, &format!("job unpublish {job}"))).unwrap();
 
-    for host in 0..2 {
+    for (host, dir) in dirs[..2].iter().enumerate() {
         stop(&mut cluster, host);
-        assert!(fs::read_to_string(dirs[host].join("BARRED")).unwrap().contains(r#""is_barred":true"#));
+        assert!(fs::read_to_string(dir.join("BARRED")).unwrap().contains(r#""is_barred":true"#));
         cluster.destroy(&format!("coordinator-{host}")).unwrap();
     }
     for host in 0..3 {
