@@ -1,18 +1,15 @@
 //! How many parts of an upload may be in flight.
 //!
-//! A notary tallies each part on one core, so it takes many parts to keep all the notaries busy. But on a slow line,
-//! more parts only share it more thinly: each is saved later, and more is lost if the client is killed. So the window
-//! is wide only for as long as parts are saved quickly.
+//! A part spends time on the link, and then on a notary's core and disks, so it takes many parts to keep them all busy. But once
+//! something is full, more parts only queue: each is saved later, and more is lost if the client is killed. So the window widens
+//! while parts are saved nearly as fast as they ever were, and narrows otherwise, as TCP Vegas does. `journal/full-link.md` has
+//! the measurements.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-/// A part that is saved within this time is quick. It is below the 5 s after which a notary spills a part to a
-/// scratch file.
-pub const QUICK_SAVE: Duration = Duration::from_secs(4);
-/// Small parts may be many for as long as they are saved within this time. With few, some notaries' links stand idle while parts
-/// queue at the others.
-pub const STEADY_SAVE: Duration = Duration::from_secs(30);
-/// The narrow window. A wide window allows this much for each notary.
+/// The window narrows when a part takes this many times as long as the quickest of its size.
+const QUEUEING_MAX: f64 = 3.0;
+/// The narrowest window. The widest allows this much for each notary.
 const NARROW_PARTS: usize = 16;
 const NARROW_BYTES: usize = 256 << 20;
 /// At 64 MiB a part this keeps 32 cores busy, which tally 20 Gbit/s.
@@ -21,22 +18,25 @@ const NOTARIES_COUNTED_MAX: usize = 8;
 /// The parts that a client has begun to send, and that are not yet saved.
 #[derive(Clone, Debug)]
 pub struct UploadWindow {
-    notaries: usize,
+    /// In multiples of the narrowest window.
+    width: f64,
+    width_max: f64,
     parts: usize,
     bytes: usize,
-    last_took: Option<Duration>,
+    /// The least seconds a byte of any save, by the logarithm of the part's size. Small parts pay more for their round trips.
+    quickest: BTreeMap<u32, f64>,
 }
 
 impl UploadWindow {
     /// An empty window, for a grid with so many notaries.
     pub fn new(notaries: usize) -> Self {
-        Self { notaries: notaries.clamp(1, NOTARIES_COUNTED_MAX), parts: 0, bytes: 0, last_took: None }
+        let width_max = notaries.clamp(1, NOTARIES_COUNTED_MAX) as f64;
+        Self { width: 1.0, width_max, parts: 0, bytes: 0, quickest: BTreeMap::new() }
     }
 
     /// Whether another part may be sent now.
     pub fn has_room(&self) -> bool {
-        let times = |limit| if self.last_took.is_some_and(|took| took < limit) { self.notaries } else { 1 };
-        self.parts < NARROW_PARTS * times(STEADY_SAVE) && self.bytes < NARROW_BYTES * times(QUICK_SAVE)
+        width_of(self.parts, self.bytes) < self.width
     }
 
     /// A part of this size is being sent.
@@ -45,10 +45,56 @@ impl UploadWindow {
         self.bytes += bytes;
     }
 
-    /// It was saved, or given up, after so long.
-    pub fn end(&mut self, bytes: usize, took: Duration) {
+    /// It has been saved, which took so long, or `None` if the notaries had it already.
+    pub fn end(&mut self, bytes: usize, took: Option<Duration>) {
         self.parts -= 1;
         self.bytes -= bytes;
-        self.last_took = Some(took);
+        let has_queued = took.is_some_and(|took| self.has_queued(bytes.max(1), took));
+        let step = if has_queued { -width_of(1, bytes) } else { width_of(1, bytes) };
+        self.width = (self.width + step).clamp(1.0, self.width_max);
+    }
+
+    fn has_queued(&mut self, bytes: usize, took: Duration) -> bool {
+        let pace = took.as_secs_f64() / bytes as f64;
+        let quickest = self.quickest.entry(bytes.ilog2()).or_insert(pace);
+        *quickest = quickest.min(pace);
+        pace > QUEUEING_MAX * *quickest
+    }
+}
+
+fn width_of(parts: usize, bytes: usize) -> f64 {
+    (parts as f64 / NARROW_PARTS as f64).max(bytes as f64 / NARROW_BYTES as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills the window, saves all its parts, and returns how many they were.
+    fn round(window: &mut UploadWindow, part_bytes: usize, took: Option<Duration>) -> usize {
+        let mut parts = 0;
+        while window.has_room() {
+            window.begin(part_bytes);
+            parts += 1;
+        }
+        (0..parts).for_each(|_| window.end(part_bytes, took));
+        parts
+    }
+
+    #[test]
+    fn the_window_widens_until_parts_queue_however_long_a_save_takes() {
+        for (part_bytes, narrow) in [(1 << 20, 16), (64 << 20, 4)] {
+            for quick in [Duration::from_millis(10), Duration::from_secs(1000)] {
+                let window = &mut UploadWindow::new(3);
+                let widths = [1, 2, 2, 4, 4].map(|times| round(window, part_bytes, Some(times * quick)));
+                assert_eq!(widths, [1, 2, 3, 3, 1].map(|width| width * narrow));
+            }
+        }
+    }
+
+    #[test]
+    fn parts_that_were_saved_already_do_not_make_the_others_look_slow() {
+        let (window, took) = (&mut UploadWindow::new(8), Some(Duration::from_secs(60)));
+        assert_eq!([None, took, took].map(|took| round(window, 64 << 20, took)), [4, 8, 16]);
     }
 }

@@ -5,6 +5,7 @@
 //! - [`DiskReserve`] keeps a notary out of the room that the ledger needs.
 //! - [`failover`] tries one server after another, and bounds how many requests a slow server causes.
 //! - `heap` gives freed memory back to the system.
+//! - [`Lender`] lets servers that share a link use what the others leave of it.
 //! - [`TokenBucket`] is the arithmetic of every limit on a rate.
 //! - [`RateLimiter`] holds a link to a number of bytes a second, and shares it among streams.
 
@@ -15,6 +16,7 @@ mod disk;
 pub mod failover;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub mod heap;
+mod lending;
 mod params;
 mod rate;
 mod token_bucket;
@@ -22,6 +24,7 @@ mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
 pub use disk::{DiskCache, DiskClaim, DiskReserve};
+pub use lending::{Lender, Loan, LoanRequest};
 pub use rate::{Link, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;

@@ -65,6 +65,8 @@ struct Shared {
     /// In bytes a second. Each is zero while there is none.
     ceiling: AtomicU64,
     line: AtomicU64,
+    /// What may pass beyond the limit just now, since [others leave it unused](crate::Lender).
+    borrowed: AtomicU64,
     is_used: Notify,
     /// The link's time. The lock is first come, first served, which makes the round-robin.
     bucket: Mutex<TokenBucket>,
@@ -129,6 +131,7 @@ impl RateLimiter {
         let shared = Shared {
             ceiling: encode(bytes_per_second).into(),
             line: 0.into(),
+            borrowed: 0.into(),
             is_used: Notify::new(),
             bucket: Mutex::new(TokenBucket::of_time(BURST)),
             socket_queue: Mutex::default(),
@@ -200,6 +203,15 @@ impl RateLimiter {
         self.0.line.store(encode(Some(rate)), Relaxed);
     }
 
+    pub(crate) fn set_borrowed_bytes_per_second(&self, rate: u64) {
+        self.0.borrowed.store(rate, Relaxed);
+    }
+
+    /// All that has passed the limit so far, whoever has counted it.
+    pub(crate) fn paid_bytes(&self) -> u64 {
+        self.0.paid_bytes.load(Relaxed)
+    }
+
     /// Where packets that were not paid for in advance wait for the line, first come, first served. Each quantum passes it too.
     /// Otherwise streams would lengthen that queue whenever the socket fell behind, until handshakes timed out in it.
     pub fn socket_queue(&self) -> &Mutex<()> {
@@ -251,7 +263,7 @@ impl RateLimiter {
 
     /// The most bytes that one stream passes before the next waiting stream goes.
     pub fn quantum(&self) -> usize {
-        let rate = self.bytes_per_second().unwrap_or(u64::MAX);
+        let rate = self.bytes_per_second().unwrap_or(u64::MAX).saturating_add(self.0.borrowed.load(Relaxed));
         let packets =
             (rate / QUANTA_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES).clamp(QUANTUM_PACKETS_MIN, QUANTUM_PACKETS);
         let bytes = (rate / QUANTA_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX);
@@ -325,7 +337,7 @@ impl RateLimiter {
         let price = self.price(bytes);
         // Spend from a copy, so that a caller who gives up during the wait has spent nothing.
         let mut after = *bucket;
-        after.spend(price as f64 / rate as f64);
+        after.spend(price as f64 / rate.saturating_add(self.0.borrowed.load(Relaxed)) as f64);
         if let Some(paid_at) = after.debt_ends() {
             sleep_until(paid_at).await;
         }

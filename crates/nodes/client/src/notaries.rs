@@ -100,6 +100,8 @@ struct Notary {
     id: NodeId,
     /// How often it has been the first choice for a transfer, since the list last changed.
     transfers: AtomicUsize,
+    /// Each transfer that is under way there holds a clone.
+    running: Arc<()>,
     avoided_until: Mutex<Instant>,
     pause: Pause,
 }
@@ -127,6 +129,7 @@ impl NotaryList {
                 url,
                 id,
                 transfers: 0.into(),
+                running: Arc::default(),
                 avoided_until: Instant::now().into(),
                 pause: Pause::default(),
             };
@@ -272,7 +275,7 @@ impl NotaryPool {
     }
 
     /// The order in which to try the notaries. First come those that are chosen, then the others, and last any that failed
-    /// recently. Among equals, the one with the fewest transfers comes first, which spreads the load.
+    /// recently. Among equals, the one with the fewest transfers under way comes first, and then with the fewest in all.
     fn order(&self, first: FirstChoice) -> Vec<Arc<Notary>> {
         let notaries = self.list.notaries.lock().unwrap();
         let mut owners: Vec<_> = notaries.iter().map(|notary| notary.id).collect();
@@ -293,7 +296,8 @@ impl NotaryPool {
         order.shuffle(&mut rand::rng());
         order.sort_by_cached_key(|notary| {
             let is_avoided = *notary.avoided_until.lock().unwrap() > now;
-            (is_avoided, !owners.contains(&notary.id), notary.transfers.load(Relaxed))
+            let load = (Arc::strong_count(&notary.running), notary.transfers.load(Relaxed));
+            (is_avoided, !owners.contains(&notary.id), load)
         });
         order.first().inspect(|first| _ = first.transfers.fetch_add(1, Relaxed));
         order
@@ -301,7 +305,7 @@ impl NotaryPool {
 
     async fn attempt<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
-        Notary { url, pause, .. }: &Notary,
+        Notary { url, pause, running, .. }: &Notary,
         round: u32,
         silence_max: Duration,
         transfer: &impl Fn(NotaryEndpoint) -> F,
@@ -309,6 +313,7 @@ impl NotaryPool {
         if !pause.left().is_zero() {
             return Err(RequestFailure::Later { why: "it is busy".into(), pause: pause.left() });
         }
+        let _running = running.clone();
         let (http, capability) =
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {

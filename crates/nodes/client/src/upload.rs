@@ -14,6 +14,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use assay_api::{
@@ -175,7 +176,7 @@ impl Uploader {
             if stored.iter().any(|side| side.pieces.contains(&piece.name())) {
                 return Ok(self.confirm(piece.name()).await?);
             }
-            Ok(self.save(&attachment_path(self.job, piece.name()), piece.name(), piece.to_bytes()?).await?)
+            Ok(self.save(&attachment_path(self.job, piece.name()), piece.name(), piece.to_bytes()?).await?.0)
         };
         let mut acks = Vec::new();
         for batch in attachments.chunks(ATTACHMENTS_AT_ONCE) {
@@ -206,25 +207,33 @@ impl Uploader {
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
         let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
-            let _room = room;
-            let saved = self.save(&part_path(self.job, name), name, bytes).await;
-            Ok::<_, Error>((place, saved.inspect(|ack| self.saved.add(ack))?))
+            let (ack, took) = self.save(&part_path(self.job, name), name, bytes).await?;
+            room.end(took);
+            self.saved.add(&ack);
+            Ok::<_, Error>((place, ack))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
         let acks: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
         Ok((acks.into_values().collect(), cutter.thread.await??))
     }
 
-    /// Sends a part or an attachment to `path`, unless it is saved already. Both are stored as input.
-    async fn save(&self, path: &str, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
+    /// Sends a part or an attachment to `path`, unless it is saved already. Both are stored as input. If it had to be sent, this
+    /// also returns how long that took.
+    async fn save(
+        &self,
+        path: &str,
+        name: PieceRef,
+        bytes: Bytes,
+    ) -> Result<(SignedAck, Option<Duration>), Error> {
         let save = |notary: NotaryEndpoint| async {
             if name.bytes >= ASK_FIRST_BYTES {
                 match notary.send(notary.request(Method::GET, &part_path(self.job, name))).await {
                     Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
-                    saved => return saved?.json().await,
+                    saved => return Ok((saved?.json().await?, None)),
                 }
             }
-            put(notary, path, bytes.clone()).await
+            let began = Instant::now();
+            Ok((put(notary, path, bytes.clone()).await?, Some(began.elapsed())))
         };
         self.retry_through_outages(|| self.notaries.run_for(FirstChoice::OwnerOf(name.hash), save)).await
     }

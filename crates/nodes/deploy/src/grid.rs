@@ -60,7 +60,7 @@ pub struct Grid {
     pub coordinators: Vec<Node>,
     /// The notaries, in the order in which they were added.
     pub notaries: Vec<Node>,
-    /// What the link of each site carries each way, in Mbit/s. Its notaries get even shares.
+    /// What the link of each site carries each way, in Mbit/s. Its notaries share it by need.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub site_link_mbit: BTreeMap<String, f64>,
     /// Gives the public page a domain name, and a certificate that browsers trust.

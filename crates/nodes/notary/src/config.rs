@@ -36,6 +36,7 @@ pub struct Config {
     /// The TCP address for clients and other notaries. The roster must lead to it.
     pub http: SocketAddr,
     /// Caps job data to and from workers, clients, imports' sources and other sites together, in Mbit/s each way.
+    /// The notaries of a site should have the same, and each may also use what the others leave of theirs.
     pub link_mbit: Option<f64>,
     /// The notaries of each site. Any other is a site by itself. All notaries should agree.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

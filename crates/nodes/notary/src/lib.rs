@@ -35,6 +35,7 @@ mod role;
 mod room;
 mod service;
 mod signing_keys;
+mod site_link;
 mod standings;
 mod store_lock;
 mod tables;

@@ -21,7 +21,9 @@ use axum::{Router, routing::post};
 use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 
-use crate::{Config, NotaryRole, http, incoming, notary::Notary, owner, store_lock::StoreLock};
+use crate::{
+    Config, NotaryRole, http, incoming, notary::Notary, owner, site_link::SiteLink, store_lock::StoreLock,
+};
 
 /// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
 const NODE_CONNECTIONS_MAX: usize = 8192;
@@ -91,7 +93,11 @@ impl NotaryNode {
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
         let for_clients = http::router(notary.clone(), scrapers, origins);
-        let runner_routes = runner_routes.merge(for_coordinators(for_clients.clone(), &config));
+        let mut runner_routes = runner_routes.merge(for_coordinators(for_clients.clone(), &config));
+        if let Some(site_link) = SiteLink::new(&config, notary.store.clone()) {
+            runner_routes = runner_routes.merge(site_link.clone().routes());
+            services.spawn(site_link.keep_borrowing());
+        }
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(for_clients));
         let client = Client::new(&config.key, Default::default());

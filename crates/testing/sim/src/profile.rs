@@ -405,12 +405,12 @@ impl Profile {
     }
 
     /// The seconds after which one part is saved, two are, and so on.
-    pub(crate) fn parts_saved_at(&self, seed: u64) -> Vec<f64> {
+    pub(crate) fn parts_saved_at(&self) -> Vec<f64> {
         let (parts, least) = (self.job.parts, self.upload_seconds());
         let even = (1..=parts).map(|saved| least * f64::from(saved) / f64::from(parts));
         let Pace::Windowed { notaries } = self.pace else { return even.collect() };
         let (times, part_bytes) = (self.scaled_down as usize, self.job.input_bytes / u64::from(parts));
-        let line = (self.notaries * times) as f64 * self.notary.down_bytes_per_s() / notaries as f64;
+        let line = (self.notaries * times) as f64 * self.notary.down_bytes_per_s();
         let on_the_wire = self.capped_upload_bytes() / f64::from(parts) * (1.0 + roofline::SERVER_OVERHEAD);
         let cpu_seconds = self.bases() / f64::from(parts) * CLIENT_NS_PER_BASE * 1e-9;
         let sender = Sender {
@@ -419,13 +419,9 @@ impl Profile {
             part_bytes: part_bytes as usize,
             cut_seconds: cpu_seconds / f64::from(self.upload_cores),
             send_seconds: on_the_wire / line,
+            save_seconds: self.bases() / f64::from(parts) * NOTARY_NS_PER_BASE * 1e-9,
         };
-        sender
-            .saved_at(seed)
-            .chunks(times)
-            .zip(even)
-            .map(|(saved, even)| saved[times - 1].max(even))
-            .collect()
+        sender.saved_at().chunks(times).zip(even).map(|(saved, even)| saved[times - 1].max(even)).collect()
     }
 
     /// What the upload brings in over the notaries' modelled links.

@@ -297,7 +297,7 @@ impl<'a> Running<'a> {
         let has_size = self.profile.start != Start::AsForPipes;
         let (job, began) =
             (self.grid.open_upload_as("", self.profile.job.clone(), has_size), self.grid.now());
-        let (parts, saved_at) = (self.profile.job.parts, self.profile.parts_saved_at(self.seed));
+        let (parts, saved_at) = (self.profile.job.parts, self.profile.parts_saved_at());
         let upload_s = saved_at[saved_at.len() - 1].max(self.profile.upload_seconds());
         self.upload_seconds = upload_s;
         let (mut told, mut last_told) = (0, began);

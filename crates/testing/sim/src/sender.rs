@@ -1,11 +1,10 @@
-//! When an upload's parts are saved, if the client's real window admits them and each notary has an even share of the link.
+//! When an upload's parts are saved, if the client's real window admits them and the notaries share one link by need.
 //!
-//! A part goes to the notary that owns its hash, which is one at random. The parts at a notary share its line evenly.
+//! The parts that are on their way share the link evenly. Each then takes a notary's core for a time, while the link carries others.
 
 use std::{collections::VecDeque, time::Duration};
 
 use assay_fetch::UploadWindow;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// A client with its input, and the notaries that it sends to.
 pub(crate) struct Sender {
@@ -14,42 +13,44 @@ pub(crate) struct Sender {
     pub part_bytes: usize,
     /// How long the client's cores, together, take to read and pack one part.
     pub cut_seconds: f64,
-    /// How long a notary takes to receive a part, if it receives no other.
+    /// How long the link takes to carry a part, if it carries no other.
     pub send_seconds: f64,
+    /// How long a notary takes over a part that has arrived.
+    pub save_seconds: f64,
 }
 
 struct Part {
     began: f64,
-    seconds_left_alone: f64,
+    /// While it is being sent, the seconds that it would still need alone on the link. Then, the seconds until it is saved.
+    seconds_left: f64,
 }
 
 impl Sender {
     /// The seconds after which one part is saved, two are, and so on.
-    pub fn saved_at(&self, seed: u64) -> Vec<f64> {
-        let (mut window, mut rng) = (UploadWindow::new(self.notaries), StdRng::seed_from_u64(seed));
-        let mut lines: Vec<VecDeque<Part>> = (0..self.notaries).map(|_| VecDeque::new()).collect();
+    pub fn saved_at(&self) -> Vec<f64> {
+        let mut window = UploadWindow::new(self.notaries);
+        let (mut sending, mut saving) = (VecDeque::<Part>::new(), VecDeque::<Part>::new());
         let (mut now, mut next_cut, mut unsent, mut saved) = (0.0, self.cut_seconds, self.parts, Vec::new());
         while saved.len() < self.parts {
-            let until_saved = |line: &VecDeque<Part>| {
-                line.front().map_or(f64::INFINITY, |part| part.seconds_left_alone * line.len() as f64)
-            };
-            let waits = lines.iter().map(until_saved).enumerate();
-            let (first, to_save) = waits.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there is a notary");
+            let sharing = sending.len() as f64;
+            let to_arrive = sending.front().map_or(f64::INFINITY, |part| part.seconds_left * sharing);
+            let to_save = saving.front().map_or(f64::INFINITY, |part| part.seconds_left);
             let to_send = if unsent > 0 && window.has_room() { next_cut - now } else { f64::INFINITY };
-            let span = to_save.min(to_send).max(0.0);
+            let first = to_arrive.min(to_save).min(to_send);
+            let span = first.max(0.0);
             now += span;
-            for line in &mut lines {
-                let share = span / line.len() as f64;
-                line.iter_mut().for_each(|part| part.seconds_left_alone -= share);
-            }
-            if to_save <= to_send {
-                let part = lines[first].pop_front().expect("it ends first");
-                window.end(self.part_bytes, Duration::from_secs_f64(now - part.began));
+            sending.iter_mut().for_each(|part| part.seconds_left -= span / sharing);
+            saving.iter_mut().for_each(|part| part.seconds_left -= span);
+            if first == to_save {
+                let part = saving.pop_front().expect("it ends first");
+                window.end(self.part_bytes, Some(Duration::from_secs_f64(now - part.began)));
                 saved.push(now);
+            } else if first == to_arrive {
+                let part = sending.pop_front().expect("it arrives first");
+                saving.push_back(Part { seconds_left: self.save_seconds, ..part });
             } else {
                 window.begin(self.part_bytes);
-                let part = Part { began: now, seconds_left_alone: self.send_seconds };
-                lines[rng.random_range(0..self.notaries)].push_back(part);
+                sending.push_back(Part { began: now, seconds_left: self.send_seconds });
                 (unsent, next_cut) = (unsent - 1, now + self.cut_seconds);
             }
         }
@@ -62,11 +63,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_upload_takes_as_long_as_the_slower_of_the_line_and_the_cores() {
-        for (cut_seconds, send_seconds) in [(0.5, 2.0), (2.0, 0.5)] {
-            let sender = Sender { notaries: 1, parts: 100, part_bytes: 64 << 20, cut_seconds, send_seconds };
-            let saved = sender.saved_at(1);
-            assert!(saved.is_sorted() && (saved[99] - 200.5).abs() < 1e-6, "{saved:?}");
+    fn an_upload_keeps_the_slower_of_the_link_and_the_cores_busy() {
+        for (notaries, mbit) in [(3, 100.0), (3, 1e3), (48, 100.0), (48, 1e3), (48, 1e4)] {
+            let send_seconds = 537.0 / mbit;
+            for cut_seconds in [send_seconds / 2.0, send_seconds * 2.0] {
+                let (parts, part_bytes, save_seconds) = (1000, 64 << 20, 1.0);
+                let saved = Sender { notaries, parts, part_bytes, cut_seconds, send_seconds, save_seconds }
+                    .saved_at();
+                let busy = 1000.0 * f64::max(send_seconds, cut_seconds) / saved[999];
+                assert!(saved.is_sorted() && (0.9..1.0).contains(&busy), "{notaries}, {mbit}: {busy}");
+            }
         }
     }
 }

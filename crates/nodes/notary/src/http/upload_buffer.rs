@@ -36,8 +36,8 @@ use crate::{error::Error, notary::blocking};
 
 /// Four of the largest parts.
 const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
-/// This includes the wait for memory. A client has 256 MiB under way at once, so above 430 Mbit/s it needs no scratch
-/// file.
+/// This includes the wait for memory. A client that has 256 MiB under way at once needs no scratch file above
+/// 430 Mbit/s.
 const SPILL_AFTER: Duration = Duration::from_secs(5);
 /// How much a slow upload gathers between two writes to its file. If every connection is such an upload, they hold 200
 /// MB, besides hyper's buffers.
