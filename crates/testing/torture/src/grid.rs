@@ -366,6 +366,14 @@ impl GridClient {
         serde_json::from_slice(&printed.stdout).ok()
     }
 
+    /// The ids of everybody's open uploads.
+    pub async fn open_uploads(&self) -> Reply<Vec<String>> {
+        send(self.request(Method::GET, 0, "/v1/quotas")).await.and_then(|quotas: Vec<Value>| {
+            let ids = quotas.iter().filter_map(|quota| quota["uploads"].as_array()).flatten();
+            Reply::Ok(ids.filter_map(Value::as_str).map(str::to_owned).collect())
+        })
+    }
+
     /// Who leads, in the opinion of coordinator `via`.
     pub async fn leader(&self, via: usize) -> Option<usize> {
         let cluster = send::<Value>(self.request(Method::GET, via, "/v1/cluster")).await;

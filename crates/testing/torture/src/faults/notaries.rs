@@ -170,6 +170,15 @@ impl Faults<'_> {
     pub(super) async fn note_forgotten(&self) {
         let mut notaries = self.notaries.lock().await;
         let later = &notaries.stored() - &notaries.before_backup;
+        let uploads = loop {
+            match self.grid.open_uploads().await {
+                Reply::Ok(uploads) => break uploads,
+                _ => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        };
+        // An upload has no status, and yet its parts are repaired.
+        let is_uploaded = |key: &Key| key.kind == Kind::Input && uploads.contains(&key.job.to_string());
+        let later = Vec::from_iter(later.into_iter().filter(|key| !is_uploaded(key)));
         for job in BTreeSet::from_iter(later.iter().map(|key| key.job)) {
             let is_missing = loop {
                 match self.grid.status(0, &job.to_string()).await {
