@@ -3,8 +3,8 @@
 //! Nothing grants a notary the room for a task's output. But the ledger needs only its root, so a notary that has had no room hashes
 //! the output and keeps none of it. A worker then makes it again for that root, as if it had been lost.
 //!
-//! A run in a worker's place is treated alike if no notary would ever need that output. A hostile worker can bring such a run about,
-//! so its want of room fails no job.
+//! A user's task that a notary runs in a worker's place is treated alike. A hostile worker can bring such a run about, so its want of
+//! room fails a job only if the notary would have lacked that room anyway.
 //!
 //! If even that run has no room, and its only cause is that the output is too long, the seal reads the output after all.
 
@@ -12,8 +12,11 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, OutputStatus};
 use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
-use super::{needs::TaskNeeds, passes, seals};
-use crate::state::{AttemptState, SlotPool, State};
+use super::{estimate, needs::TaskNeeds, passes, seals};
+use crate::{
+    params::SMALL_JOBS_DISK_ONE_IN,
+    state::{AttemptState, SlotPool, State},
+};
 
 /// The pieces that such a notary keeps.
 pub(crate) const NO_PIECES: PieceRange = PieceRange { start: 0, end: 0 };
@@ -29,25 +32,27 @@ pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptK
 /// Whether such an attempt could do without its output.
 fn needs_only_root(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     // Hashing a user's output shows whether it has an end. One that has none fails its job, for passing its declared limit.
-    let may_be_endless = job.task(id).status != OutputStatus::Current
-        && job.pipeline.stage(id.stage).budget.is_some()
-        && !do_notaries_need_output(job, id);
+    let may_be_endless =
+        job.task(id).status != OutputStatus::Current && job.pipeline.stage(id.stage).budget.is_some();
     kind == AttemptKind::Adjudicate && (may_be_endless || TaskNeeds::of(state, job, id).is_verdict)
 }
 
 /// Whether the job cannot end unless some notary finds the room that this attempt has lacked, whatever the workers do.
 pub(crate) fn is_room_indispensable(state: &State, job: &Job, attempt: &AttemptState) -> bool {
-    let AttemptState { task, kind, keeps_nothing, .. } = *attempt;
-    if kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, task).is_verdict {
-        keeps_nothing
-    } else {
-        do_notaries_need_output(job, task)
+    let AttemptState { task, kind, keeps_nothing, runner, cost, .. } = *attempt;
+    if kind != AttemptKind::Adjudicate {
+        return true;
     }
-}
-
-/// Whether notaries store the output, or read all of it for a seal.
-fn do_notaries_need_output(job: &Job, id: TaskId) -> bool {
-    job.pipeline.must_store(id.stage) || seals::is_read(job, id.stage)
+    if TaskNeeds::of(state, job, task).is_verdict {
+        return keeps_nothing;
+    }
+    // Had a worker made the output, the notary would need no room for the task's input, nor for its earlier runs.
+    let is_alone = state.fleet.get(runner).is_some_and(|notary| {
+        let beside = notary.used_bytes().saturating_sub(cost.disk);
+        beside.saturating_add(estimate::input_bytes(state, job, task.stage))
+            <= notary.disk_bytes / SMALL_JOBS_DISK_ONE_IN
+    });
+    is_alone && (job.pipeline.must_store(task.stage) || seals::is_read(job, task.stage))
 }
 
 /// Whether the task's seal is to fetch what it reads, however long that is.

@@ -210,7 +210,10 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
         | FailureKind::ModuleTooLarge => "an outage to end",
     };
     let outlook = match outage.error.kind {
-        FailureKind::OutputTooLarge => "A pipeline fails if no notary has room for one of its outputs",
+        FailureKind::OutputTooLarge => {
+            "A pipeline fails if no notary has room for a file of its result, or for a sealed output. For any other \
+             output, a worker with a larger disk will do too"
+        }
         _ => "It will not fail, however long that takes",
     };
     let remedy = upload_bytes.map_or_else(String::new, |bytes| {

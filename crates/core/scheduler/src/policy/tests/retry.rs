@@ -174,7 +174,9 @@ fn a_dissent_fails_no_job_whose_output_is_too_large_for_every_notary_to_keep() {
 /// A worker that takes a task and stays silent, or says that its disk is full, has the task sent to the notaries.
 #[test]
 fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_output() {
-    for (task, is_stored) in [(MAPPER, false), (SHARD, true)] {
+    for (task, disk_bytes, must_fail) in
+        [(MAPPER, DISK_BYTES, false), (SHARD, DISK_BYTES, true), (SHARD, 2 * MB, false)]
+    {
         let mut pipeline = pipeline(1, [ProofMethod::FullAudit(1); 3]);
         pipeline.stages[usize::from(task.stage)].budget =
             Some(assay_dataflow::Budget { kernel_seconds: 1, seal_seconds: 1, memory_bytes: MB });
@@ -185,6 +187,8 @@ fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_outpu
             let finding = Finding::Ran { answer, blame: None, rejection: None };
             fixture.apply(Command::Finding { job: JOB, task: earlier, finding, at: 0 });
         }
+        // On the small disk, the task's input is in the way.
+        fixture.change(NOTARY, |notary| notary.disk_bytes = disk_bytes);
         let mut kept = Vec::new();
         for _ in 0..3 {
             attempts::assign(&mut fixture.state, &fixture.job, task, AttemptKind::Adjudicate, node(NOTARY));
@@ -196,7 +200,7 @@ fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_outpu
             events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
         }
         let is_failure = |it: &Effect| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. });
-        assert_eq!(fixture.state.effects.iter().any(is_failure), is_stored);
-        assert_eq!(kept.contains(&verdicts::NO_PIECES), !is_stored, "whether it is hashed to its end");
+        assert_eq!(fixture.state.effects.iter().any(is_failure), must_fail);
+        assert_eq!(kept.last(), Some(&verdicts::NO_PIECES), "it is hashed, to see whether it has an end");
     }
 }
