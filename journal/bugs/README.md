@@ -31,7 +31,9 @@ A limit was also often written into the documents where a few lines would have m
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
 | [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
 | [adopted-mapper-of-an-earlier-pass](adopted-mapper-of-an-earlier-pass.md) | A mapper that was adopted from an earlier pass got its honest worker put on probation |
+| [advised-pipe-hides-failure](advised-pipe-hides-failure.md) | The pipes that our refusals advised hid their program's failure |
 | [all-copies-said-of-damaged-file](all-copies-said-of-damaged-file.md) | "All its copies" is said of a file that was damaged since it was last read |
+| [all-copies-without-majority](all-copies-without-majority.md) | The status said "all its copies" with no majority |
 | [another-hosts-folder-installs](another-hosts-folder-installs.md) | `install.sh` took another host's folder |
 | [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
 | [answer-from-before-a-restore](answer-from-before-a-restore.md) | An answer from before a restore could convict its honest signer |
@@ -184,6 +186,7 @@ A limit was also often written into the documents where a few lines would have m
 | [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
 | [failed-look-passes-install](failed-look-passes-install.md) | Guards of `install.sh` and `restore` took a failed look for a missing file |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
+| [failed-pipeline-loses-key](failed-pipeline-loses-key.md) | The key of a failed pipeline no longer found its job |
 | [failed-statfs-invents-room](failed-statfs-invents-room.md) | A failed `statfs` gave the store 9 EB of room |
 | [false-table-blocks-its-own-seal](false-table-blocks-its-own-seal.md) | Nothing checked a table whose graph task could not finish |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
@@ -239,6 +242,7 @@ A limit was also often written into the documents where a few lines would have m
 | [huge-input-parts-refused](huge-input-parts-refused.md) | 20 TB of gzip was cut into parts that no notary takes |
 | [hung-leader-grows-log](hung-leader-grows-log.md) | A leader whose disk hung grew its log without bound |
 | [hung-notary-costs-outputs](hung-notary-costs-outputs.md) | Beside a notary whose disk hung, honest workers' outputs were made again without need |
+| [idle-upload-holds-next-back](idle-upload-holds-next-back.md) | An idle open upload kept the fleet from the next one |
 | [import-bucket-stops-notaries](import-bucket-stops-notaries.md) | No notary started while a bucket for imports was down |
 | [import-forbidden-object](import-forbidden-object.md) | One object that could not be read made an import wait for ever |
 | [import-memory](import-memory.md) | An import of `zstd --long` files took a notary well beyond 3 GB |
@@ -249,6 +253,7 @@ A limit was also often written into the documents where a few lines would have m
 | [import-waits-for-dead-server](import-waits-for-dead-server.md) | An import waited for ever for a server that stayed down |
 | [incoming-on-another-disk](incoming-on-another-disk.md) | A notary exited at each start if `incoming` was another disk |
 | [inflated-size-returns](inflated-size-returns.md) | A liar's size came back with each inventory |
+| [input-deleted-beside-partial-result](input-deleted-beside-partial-result.md) | Notaries deleted a job's input although its result was not whole |
 | [interrupted-restore-bars-notary](interrupted-restore-bars-notary.md) | An interrupted restore kept a notary from starting |
 | [interrupted-restore-stalls-job](interrupted-restore-stalls-job.md) | An interrupted restore's draft is granted to jobs |
 | [inventory-misses-deadline-on-slow-line](inventory-misses-deadline-on-slow-line.md) | A long inventory could never arrive on the slowest line |
@@ -327,6 +332,7 @@ A limit was also often written into the documents where a few lines would have m
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
 | [mapper-foresees-spot-check](mapper-foresees-spot-check.md) | A mapper in passes knew where its spot check would not look |
 | [mappers-one-at-a-time](mappers-one-at-a-time.md) | In a large fleet, mappers ran one at a time |
+| [matrix-mixes-thresholds](matrix-mixes-thresholds.md) | A matrix mixed thresholds in silence |
 | [mean-abundance-differs-from-bcalm](mean-abundance-differs-from-bcalm.md) | Some mean abundances differed from BCALM's in the last digit |
 | [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
 | [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
@@ -437,6 +443,7 @@ A limit was also often written into the documents where a few lines would have m
 | [phred-64-passes-unmasked](phred-64-passes-unmasked.md) | Some Phred+64 files passed `--min-quality` unmasked |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
+| [pipeline-shows-one-sample](pipeline-shows-one-sample.md) | A pipeline's page said "samples = 1" |
 | [places-kept-for-nobody](places-kept-for-nobody.md) | A restarted coordinator kept places for nobody |
 | [plain-archive-skips-proxy](plain-archive-skips-proxy.md) | An `http://` archive was never reached through the proxy |
 | [planted-bugs-uncaught](planted-bugs-uncaught.md) | Four planted bugs were not caught |
@@ -450,6 +457,7 @@ A limit was also often written into the documents where a few lines would have m
 | [power-cut-empties-settings](power-cut-empties-settings.md) | A power cut after `install.sh` left a host with empty settings |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
+| [protein-reads-as-absent](protein-reads-as-absent.md) | A protein, or a primer shorter than k, was reported as absent |
 | [proxy-opens-metrics](proxy-opens-metrics.md) | A proxy on a host opened its metrics to everybody |
 | [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
 | [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
@@ -458,6 +466,7 @@ A limit was also often written into the documents where a few lines would have m
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
+| [published-page-shows-folders](published-page-shows-folders.md) | A published result showed its submitter's folders |
 | [python-export-overwrites-result](python-export-overwrites-result.md) | Python's export could overwrite a file of its own result |
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
 | [python-keeps-deleted-dataset](python-keeps-deleted-dataset.md) | Python's `Job.dataset` gave a dataset that was deleted |
@@ -492,6 +501,7 @@ A limit was also often written into the documents where a few lines would have m
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
 | [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
 | [reopened-upload-shares-a-grant](reopened-upload-shares-a-grant.md) | A reopened upload shares one grant between two results |
+| [repacked-copy-counts-twice](repacked-copy-counts-twice.md) | A repacked copy counted twice beside a URL, a pipe or a dataset |
 | [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, without checksums, or with a kept input, could miss its job |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeated-restore-revives-tokens](repeated-restore-revives-tokens.md) | Restoring a cold backup twice revived a revoked token |
@@ -560,6 +570,7 @@ A limit was also often written into the documents where a few lines would have m
 | [screen-refuses-short-last-part](screen-refuses-short-last-part.md) | `examples/screen` refused reads whose last part was short |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
 | [search-joins-kmers](search-joins-kmers.md) | The public search joined a list of k-mers into one sequence |
+| [search-joins-labelled-kmers](search-joins-labelled-kmers.md) | The search box joined labelled k-mers into one sequence |
 | [search-limit-counts-layout](search-limit-counts-layout.md) | The public search counted spaces and numbers as letters |
 | [search-reads-whole-result](search-reads-whole-result.md) | One public search made a notary read the whole result |
 | [second-file-mixes-samples](second-file-mixes-samples.md) | A command with a second file could still give all records to the first sample |
@@ -601,6 +612,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [signed-url-of-damaged-object-hangs](signed-url-of-damaged-object-hangs.md) | A presigned URL of a damaged object kept its import waiting for ever |
 | [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
+| [silent-worker-fails-large-output](silent-worker-fails-large-output.md) | One silent worker failed a job whose output was too large for a notary |
 | [silent-workers-on-small-disks](silent-workers-on-small-disks.md) | Two silent workers made a job of seconds take minutes on small disks |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [sleeping-pc-crashes-leader](sleeping-pc-crashes-leader.md) | One PC slept, another hung up, and the leader exited |
@@ -643,11 +655,13 @@ A limit was also often written into the documents where a few lines would have m
 | [stand-in-copies-deadlock-job](stand-in-copies-deadlock-job.md) | A notary's reboot deadlocks a job that is within its claim |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |
 | [stand-in-for-full-notary](stand-in-for-full-notary.md) | Replacing disks in turn beside a full notary lost an input or a result |
+| [stand-ins-replaced-in-one-backup](stand-ins-replaced-in-one-backup.md) | A complete backup lacked a result, if the stand-ins of full notaries got new disks during it |
 | [standstill-evicts-honest-sender](standstill-evicts-honest-sender.md) | The rule of progress took an honest sender for a withholder |
 | [start-hides-linked-shelf](start-hides-linked-shelf.md) | `worker start` said that a worker ran, though its `shelf` was a link |
 | [stat-error-erases-moved-job](stat-error-erases-moved-job.md) | One read error while the store moved erased a finalized result |
 | [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
 | [status-from-stale-coordinator](status-from-stale-coordinator.md) | `cluster status` gave a stale coordinator's figures as the grid's |
+| [status-hides-repeated-runs](status-hides-repeated-runs.md) | A status hid the runs that gave no answer |
 | [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
 | [statuses-keep-pipelines](statuses-keep-pipelines.md) | A submitter could make the ledger keep 100 kB for each failed or deleted job |
 | [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
@@ -685,6 +699,7 @@ A limit was also often written into the documents where a few lines would have m
 | [tokens-under-the-public-name](tokens-under-the-public-name.md) | Whoever took over the public page's domain got users' tokens |
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [too-many-threads-abort](too-many-threads-abort.md) | `--threads 65535` used up a machine's threads, and aborted |
+| [torture-awaits-forgotten-jobs](torture-awaits-forgotten-jobs.md) | The torture waited for repairs of jobs that a restore had forgotten |
 | [transfers-drip-for-ever](transfers-drip-for-ever.md) | A transfer that only dripped kept a coordinator's memory for ever |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
 | [twenty-addresses-delay-clients](twenty-addresses-delay-clients.md) | Twenty addresses could delay every client's new connections |
@@ -715,12 +730,14 @@ A limit was also often written into the documents where a few lines would have m
 | [unmeasured-disk-seems-endless](unmeasured-disk-seems-endless.md) | A notary's disk seemed endless if it could not be measured at the start |
 | [unpublished-before-activate-returns](unpublished-before-activate-returns.md) | A result that was unpublished before format 6 is public again after a whole restore |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
+| [unread-columns-reach-volunteers](unread-columns-reach-volunteers.md) | Volunteers got every column of a sheet |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [unread-lists-exhaust-memory](unread-lists-exhaust-memory.md) | Lists that were never read could fill a coordinator's memory |
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
 | [unreadable-folder-keeps-peer-unready](unreadable-folder-keeps-peer-unready.md) | One notary's unreadable folder kept another unready |
 | [unreadable-ledger](unreadable-ledger.md) | A bad sector in its log kept a coordinator down |
+| [unreadable-pack-loops-job](unreadable-pack-loops-job.md) | A pack that could not be read made a job loop, and filled the disk |
 | [unrelated-queries-hide-repeat](unrelated-queries-hide-repeat.md) | Without checksums, two unrelated queries hid one object |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
