@@ -185,6 +185,8 @@ pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
 /// A notary's reads may offer this many times what its link carries (`policy::inflow`). Holders have other readers too.
 pub const INFLOW_OVER_LINK: u64 = 2;
+/// The mappers under way could take this many times what the notaries' links carry (`policy::outflow`). Some have slow lines, or stall.
+pub const OUTFLOW_OVER_LINK: f64 = 4.0;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
 /// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many

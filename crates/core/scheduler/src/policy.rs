@@ -19,6 +19,7 @@ pub(crate) mod estimate;
 pub(crate) mod eviction;
 pub(crate) mod inflow;
 pub(crate) mod needs;
+pub(crate) mod outflow;
 pub(crate) mod outsized;
 pub(crate) mod passes;
 pub(crate) mod placement;

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 
 pub use self::{
-    early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, mappers_ceiling},
+    early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, early, head_start_s, mappers_ceiling},
     part_sizes::{PIPE_PART_BYTES_MIN, cutting, cutting_for_declared, cutting_for_source, part_bytes_min},
 };
 use crate::{ONE_K_VERSION, Params, job::Witnesses};

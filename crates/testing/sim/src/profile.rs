@@ -346,8 +346,12 @@ impl Profile {
         let saved_bytes = input_bytes / u64::from(self.job.parts) * u64::from(saved_parts);
         match self.start {
             Start::AfterUpload => None,
-            Start::AsForFiles => (seconds_left <= plan::TIME_LEFT_MAX.as_secs_f64())
-                .then_some([input_bytes / u64::from(mappers), input_bytes]),
+            Start::AsForFiles => {
+                let notaries = self.notaries as f64 * self.notary.up_bytes_per_s();
+                let uplinks = self.workers as f64 * self.worker.up_bytes_per_s();
+                (seconds_left <= plan::head_start_s(input_bytes, notaries, uplinks))
+                    .then_some([input_bytes / u64::from(mappers), input_bytes])
+            }
             Start::AsForPipes => {
                 let elapsed =
                     Some(Duration::from_secs_f64(seconds)).filter(|&it| it >= plan::PIPE_WATCHED_FOR)?;

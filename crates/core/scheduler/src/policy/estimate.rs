@@ -221,7 +221,7 @@ pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
 
 /// The seconds that the notaries' links need for the outputs that await a seal, if those links are what is scarce. Most of
 /// these outputs wait for their turn, and so are in no reader's report.
-fn sealing_left_s(state: &State, job: &Job) -> f64 {
+pub(crate) fn sealing_left_s(state: &State, job: &Job) -> f64 {
     if !state.throughput.fleet().is_notary_link_scarce() {
         return 0.0;
     }

@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{outsized, passes, seals, shuffle};
+use super::{outflow, outsized, passes, seals, shuffle};
 use crate::{
     params::WORKER_FAILURES_MAX,
     state::{AttemptState, RunsOn, SlotPool, State},
@@ -116,6 +116,7 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
         || kind == AttemptKind::Restore && !soft.wants_copy && state.now < soft.absence.awaited_until
         || is_costly && state.is_expecting_runners()
         || kind == AttemptKind::Restore && !state.takeover.unread_pages.is_empty()
+        || outflow::holds_back(state, job, id, kind)
         || seals::awaits_diagnosis(state, job, id, kind)
         || seals::awaits_copy_of_input(state, job, id, kind)
         || awaits_repairs(job, id, kind)

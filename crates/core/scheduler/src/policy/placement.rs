@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, passes, reach, seals, shares, shuffle, standing, tiny};
+use super::{estimate, eviction, inflow, outflow, passes, reach, seals, shares, shuffle, standing, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -67,6 +67,9 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         return Placement::Wait;
     }
     if is_routine && tiny::has_enough_attempts(state, job, task.stage, kind) {
+        return Placement::Wait;
+    }
+    if queued.is_first_try() && outflow::is_full(state, job, task.stage) {
         return Placement::Wait;
     }
     let shares = state.stage(job.id, task.stage).shares.filter(|_| queued.is_first_try());

@@ -136,7 +136,9 @@ pub(crate) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> 
     let on_notary_s = (ahead + read) / state.throughput.fleet().notary_rate
         + estimate::compute_s(state, job, stage)
         + state.rate_window().as_secs_f64();
-    (on_notary_s < on_worker_s).then_some(on_notary_s)
+    // While seals will keep the link full for longer than a worker needs, a notary's run only takes their place on it.
+    let is_link_full = estimate::sealing_left_s(state, job) > on_worker_s;
+    (on_notary_s < on_worker_s && !is_link_full).then_some(on_notary_s)
 }
 
 /// Whether a job's mappers come one by one, as their parts do, or did so for the most part.

@@ -12,7 +12,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, OutputStatus};
 use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
-use super::{estimate, needs::TaskNeeds, passes, seals};
+use super::{estimate, needs::TaskNeeds, outflow, passes, seals};
 use crate::{
     params::SMALL_JOBS_DISK_ONE_IN,
     state::{AttemptState, SlotPool, State},
@@ -23,10 +23,13 @@ pub(crate) const NO_PIECES: PieceRange = PieceRange { start: 0, end: 0 };
 
 /// Whether an attempt that starts now is to keep nothing of its output. A run that is there to restore the output must keep it.
 ///
-/// It is the last resort, after each notary has had its turn, and the job has asked for the room of those that wait (`step::eviction`).
+/// For want of room it is the last resort, after each notary has had its turn, and the job has asked for the room of those that wait (`step::eviction`).
 pub(crate) fn keeps_nothing(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    usize::from(state.task(job.id, id).runs_without_room) > state.fleet.ranked(job.id, SlotPool::Notary).len()
-        && needs_only_root(state, job, id, kind)
+    let has_lacked_room = usize::from(state.task(job.id, id).runs_without_room)
+        > state.fleet.ranked(job.id, SlotPool::Notary).len();
+    // A mapper writes over twice what it reads, so less crosses the link if a worker makes it again.
+    let is_dear_to_serve = outflow::is_scarce(state, job, id.stage);
+    (has_lacked_room || is_dear_to_serve) && needs_only_root(state, job, id, kind)
 }
 
 /// Whether such an attempt could do without its output.

@@ -1,6 +1,6 @@
 //! The soft state of one running job: a record for each task, and a few figures for each stage.
 
-use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::TaskId;
@@ -80,6 +80,8 @@ pub(crate) struct Queued {
     /// It is a first try, or other work that can wait for a free slot.
     pub is_routine: bool,
     stage: u8,
+    /// See `policy::outflow::urgency`.
+    urgency: Reverse<u32>,
     /// For a notary's first read of an output, its place in the [`ReadOrder`]. Zero for everything else.
     tag: Duration,
     pub task: TaskId,
@@ -89,7 +91,7 @@ pub(crate) struct Queued {
 impl Queued {
     /// A need that does not wait in a queue.
     pub fn urgent(task: TaskId, kind: AttemptKind) -> Self {
-        Self { is_routine: false, stage: task.stage, tag: Duration::ZERO, task, kind }
+        Self { is_routine: false, stage: task.stage, urgency: Reverse(0), tag: Duration::ZERO, task, kind }
     }
 
     /// Whether it is the first try at a task, or at a mapper in a later pass.
@@ -327,9 +329,16 @@ impl JobState {
         &mut self.stage_mut(task.stage).tasks[task.index as usize]
     }
 
-    pub fn enqueue(&mut self, pool: SlotPool, task: TaskId, kind: AttemptKind, is_routine: bool) {
+    pub fn enqueue(
+        &mut self,
+        pool: SlotPool,
+        task: TaskId,
+        kind: AttemptKind,
+        is_routine: bool,
+        urgency: u32,
+    ) {
         let tag = self.task(task).read_tag.filter(|_| is_ordered_read(kind)).unwrap_or_default();
-        let queued = Queued { is_routine, stage: task.stage, tag, task, kind };
+        let queued = Queued { is_routine, stage: task.stage, urgency: Reverse(urgency), tag, task, kind };
         let is_new = self.queues[pool as usize].insert(queued);
         self.stage_mut(task.stage).queued += u32::from(is_new && queued.is_first_try());
     }

@@ -16,7 +16,7 @@ use crate::{
         audits::{self, AuditStep},
         estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
-        outsized,
+        outflow, outsized,
         redo::idle_lines,
         seals, shuffle, tiny,
     },
@@ -76,7 +76,8 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
                     let now = state.now;
                     state.task_mut(job.id, id).stopwatch.start(now);
                 }
-                state.job_mut(job.id).enqueue(SlotPool::of(job, id, kind), id, kind, is_routine);
+                let urgency = outflow::urgency(state, job, id, kind);
+                state.job_mut(job.id).enqueue(SlotPool::of(job, id, kind), id, kind, is_routine, urgency);
             }
             Readiness::Later => _ = state.parked.insert((job.id, id)),
             Readiness::No => {}

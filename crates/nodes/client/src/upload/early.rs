@@ -10,7 +10,7 @@ use std::{
 
 use assay_api::{Extension, Fleet, Upload};
 use assay_dataflow::Pipeline;
-use assay_tidewater::plan::{self, EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX};
+use assay_tidewater::plan::{self, EarlyPlan, InputSize, PIPE_WATCHED_FOR};
 use indicatif::ProgressBar;
 use tokio::time::{sleep, timeout};
 
@@ -104,9 +104,13 @@ impl EarlyWork<'_> {
     fn plan(&self, begun: Option<&Pipeline>, elapsed: Duration, is_complete: bool) -> Option<EarlyPlan> {
         let machines = u64::from(self.sources.unwrap_or(1));
         let saved_bytes = self.saved.bytes() * machines;
+        let Fleet { notary_bytes_per_second, uplink_bytes_per_second, workers, .. } = self.fleet;
+        let uplinks = uplink_bytes_per_second as f64 * workers as f64;
+        let head_start_s =
+            |bases: u64| plan::head_start_s(bases / 4, notary_bytes_per_second as f64, uplinks);
         let (is_due, size) = if let Some(bases) = self.declared_bases {
             let left_s = elapsed.as_secs_f64() * (bases as f64 / 4.0 / saved_bytes.max(1) as f64 - 1.0);
-            (is_complete || left_s <= TIME_LEFT_MAX.as_secs_f64(), InputSize::Declared(bases))
+            (is_complete || left_s <= head_start_s(bases), InputSize::Declared(bases))
         } else if is_complete && (self.sources.is_some() || pipes(self.samples) > 0) {
             (true, InputSize::of_saved(saved_bytes))
         } else if pipes(self.samples) > 0 {
@@ -114,11 +118,12 @@ impl EarlyWork<'_> {
         } else {
             let (read, all) = (self.progress.position().max(1), self.progress.length().unwrap_or(0));
             let left_s = elapsed.as_secs_f64() * all.saturating_sub(read) as f64 / read as f64;
-            let size = match bases(self.samples) * machines {
-                bases if self.sources.is_some() => InputSize::Guessed { bases, saved_bytes },
-                bases => InputSize::Estimated(bases),
+            let bases = bases(self.samples) * machines;
+            let size = match self.sources {
+                Some(_) => InputSize::Guessed { bases, saved_bytes },
+                None => InputSize::Estimated(bases),
             };
-            (left_s <= TIME_LEFT_MAX.as_secs_f64(), size)
+            (left_s <= head_start_s(bases), size)
         };
         let TidewaterPlanner { params, widths } =
             begun.map_or(self.planner, |it| self.planner.with_reducers_of(it));

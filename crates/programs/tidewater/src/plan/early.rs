@@ -14,8 +14,12 @@ use super::{
 };
 use crate::Params;
 
-/// Work on files begins only once their upload has this long left. What volunteers did before would leave with them.
-pub const TIME_LEFT_MAX: Duration = Duration::from_secs(3600);
+/// Few volunteers leave in this time, so work is never too early by less.
+const HEAD_START_MIN: Duration = Duration::from_secs(3600);
+/// Some input is sent twice, and no link is full all the time.
+const HEAD_START_OVER_WORK: f64 = 2.0;
+/// The mappers write about this many times what they read.
+const SHUFFLE_OVER_INPUT: f64 = 2.3;
 /// A pipe's rate is watched for this long before its job is planned.
 pub const PIPE_WATCHED_FOR: Duration = Duration::from_secs(10);
 /// It is taken to last this long in all, or half as long again as it has lasted.
@@ -58,6 +62,14 @@ impl InputSize {
     pub fn of_saved(saved_bytes: u64) -> Self {
         Self::Guessed { bases: saved_bytes.saturating_mul(BASES_PER_BYTE), saved_bytes }
     }
+}
+
+/// How long before the end of an upload its mappers should begin, if all their `input_bytes` are to leave the notaries and be shuffled
+/// by then. What volunteers did sooner would only leave with them. The rates are in bytes a second, of all notaries and of all workers.
+pub fn head_start_s(input_bytes: u64, notaries_rate: f64, uplinks_rate: f64) -> f64 {
+    let shuffled = SHUFFLE_OVER_INPUT * input_bytes as f64 / uplinks_rate.max(1.0);
+    let work_s = shuffled.max(input_bytes as f64 / notaries_rate.max(1.0));
+    (HEAD_START_OVER_WORK * work_s).max(HEAD_START_MIN.as_secs_f64())
 }
 
 /// How to go on with an upload's mappers.

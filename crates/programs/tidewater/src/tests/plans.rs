@@ -423,3 +423,11 @@ fn a_small_source_that_ends_first_leaves_a_large_job_enough_reducers() {
     let reducers = early.map_or(wanted, |plan| plan.pipeline.stage(SHUFFLE).tasks);
     assert!(4 * reducers >= wanted, "too few reducers: {reducers} for {wanted}");
 }
+
+#[test]
+fn work_begins_with_an_upload_that_crosses_the_notaries_link_and_late_in_a_far_slower_one() {
+    let (input_bytes, gigabit, uplinks) = (2_500_000_000_000, 125e6, 25_000.0 * 2.5e6);
+    let head_start_s = crate::plan::head_start_s(input_bytes, gigabit, uplinks);
+    assert!(head_start_s > input_bytes as f64 / (0.8 * gigabit));
+    assert!(head_start_s < input_bytes as f64 / (0.1 * gigabit) / 4.0);
+}

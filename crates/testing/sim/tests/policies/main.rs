@@ -5,6 +5,7 @@ mod caps;
 mod disks;
 mod found_by_seeds;
 mod notary_runs;
+mod outflow;
 mod passes;
 mod placement;
 mod probation;

@@ -26,7 +26,7 @@ fn tables_for_a_link_of(lines: Option<f64>) -> Fixture {
 fn start_seals(fixture: &mut Fixture, tables: std::ops::Range<u32>) -> Vec<AttemptId> {
     let start = |task: TaskId| {
         let soft = fixture.state.job_mut(JOB);
-        soft.enqueue(SlotPool::Notary, task, AttemptKind::Seal, true);
+        soft.enqueue(SlotPool::Notary, task, AttemptKind::Seal, true, 0);
         let queued = soft.queues[SlotPool::Notary as usize].pop_first().unwrap();
         let place =
             placement::choose(&fixture.state, &fixture.job, SlotPool::Notary, queued, placement::Share::NONE);

@@ -26,7 +26,7 @@ fn place(fixture: &mut Fixture, kind: AttemptKind) -> Placement {
 
 fn place_as(fixture: &mut Fixture, kind: AttemptKind, is_routine: bool) -> Placement {
     let soft = fixture.state.job_mut(JOB);
-    soft.enqueue(SlotPool::Narrow, MAPPER, kind, is_routine);
+    soft.enqueue(SlotPool::Narrow, MAPPER, kind, is_routine, 0);
     let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
     placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued, placement::Share::NONE)
 }
@@ -111,7 +111,7 @@ fn a_task_queues_at_its_inputs_busy_holder_only_if_it_runs_sooner_than_the_input
             fixture.begin(0, MAPPER, AttemptKind::Audit);
         }
         let soft = fixture.state.job_mut(JOB);
-        soft.enqueue(SlotPool::Narrow, SHARD, AttemptKind::Produce, true);
+        soft.enqueue(SlotPool::Narrow, SHARD, AttemptKind::Produce, true, 0);
         let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
         placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued, placement::Share::NONE)
     });

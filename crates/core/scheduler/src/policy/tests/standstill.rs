@@ -115,7 +115,7 @@ fn waiting_reducers_are_ended_only_if_other_work_finds_no_runner() {
         if is_mapper_running {
             fixture.begin(1, MAPPER, AttemptKind::Produce);
         } else {
-            fixture.state.job_mut(JOB).enqueue(SlotPool::Narrow, MAPPER, AttemptKind::Produce, true);
+            fixture.state.job_mut(JOB).enqueue(SlotPool::Narrow, MAPPER, AttemptKind::Produce, true, 0);
         }
         added_in(&mut fixture, 2 * PATIENCE_S - 5);
         assert!(fixture.state.attempts.contains_key(&reducer));
