@@ -145,6 +145,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [large-inputs](large-inputs.md) | Sizing tasks by the volunteers' disks, up to 100 TB. |
 | [sites](sites.md) | Charging the copies between notaries only where they cross a link. |
 | [full-link](full-link.md) | Uploads of full-size parts that fill a site's link. |
+| [work-in-time](work-in-time.md) | When mappers begin, and how many read at once, where the notaries' link is scarce. |
 | [many-notaries](many-notaries.md) | Pings and surveys whose cost follows a notary's share. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
