@@ -7,7 +7,7 @@ Release 0.8.0 had five ways to find a repeat: checksums, a staged comparison of 
 
 ## The design
 
-Whoever parses a file adds up the XXH3-128 of each read: its two or four lines, without comments, wrapping, CRs or trailing blanks. Slices and shares just add their sums. An archive has one sum for each member.
+Whoever parses a file adds up the XXH3-128 of each read: its two or four lines, without comments, wrapping, CRs, trailing blanks or a name after the `+`. Slices and shares just add their sums. An archive has one sum for each member.
 A pipeline's lines or fixed records are hashed as one stream, since their order may be all that tells two samples apart. `SeenFiles` is the only rule, for the client, the coordinator and sums of results.
 
 | Choice | Why not the other |
@@ -41,5 +41,6 @@ Other costs:
 
 - Distinct files with equal bytes still count, with a warning. Two tasks of an earlier job may well write the same output.
 - If two files have no kind of hash in common, an equal name, size and number of records stand for one. Otherwise an old dataset without checksums would lose its only guard.
+- If either of two files has no fingerprint, `a.fq` and `a.fq.gz` with as many records are one. We first deleted this guess everywhere, which was [a regression](bugs/unfingerprinted-copy-counts-twice.md).
 - During an upgrade, a notary of 0.8.0 may read one share of a file. A partial sum would be wrong, so that file gets no fingerprint.
 - A key still knows local files by their parts. `KeyUse` has the fingerprints, for when uploads reorder reads.

@@ -4,6 +4,8 @@
 //! never change. It guards against mistakes, and not against a submitter, who may repeat reads at will. So the hash is XXH3, which is
 //! fast, and not cryptographic. See `journal/input-fingerprints.md`.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use twox_hash::{
     XxHash3_128,
@@ -44,11 +46,14 @@ impl<'de> Deserialize<'de> for Fingerprint {
 }
 
 /// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
+/// The third line counts as a bare `+`, since some programs repeat the name there and others drop it.
 #[derive(Default)]
 pub struct Fingerprinter {
     sum: Option<Fingerprint>,
     /// The record that comes in pieces, and the number of its present line.
     open: Option<(RawHasher<&'static [u8; DEFAULT_SECRET_LENGTH]>, usize)>,
+    /// A copy of the last read whose third line had to be shortened.
+    shortened: Vec<u8>,
 }
 
 impl Fingerprinter {
@@ -58,11 +63,28 @@ impl Fingerprinter {
         self.add(XxHash3_128::oneshot(text.trim_ascii_end()));
     }
 
+    /// Likewise for a read of FASTQ, whose third line has this range of `text`.
+    #[inline(always)]
+    pub(crate) fn add_fastq_read(&mut self, text: &[u8], separator: Range<usize>) {
+        if separator.len() == 1 {
+            return self.add_read(text);
+        }
+        self.shortened.clear();
+        self.shortened.extend_from_slice(&text[..=separator.start]);
+        self.shortened.extend_from_slice(&text[separator.end..]);
+        self.add(XxHash3_128::oneshot(self.shortened.trim_ascii_end()));
+    }
+
     /// Takes the next stretch of a read, as [`Records::text`](crate::text::Records::text) does.
     pub(crate) fn update_line(&mut self, line: Line, text: &[u8]) {
         let (hasher, at) = self.open_record();
-        hasher.write(&b"\n\n\n"[std::mem::replace(at, line as usize)..line as usize]);
-        hasher.write(text);
+        let ends = &b"\n\n\n"[std::mem::replace(at, line as usize)..line as usize];
+        hasher.write(ends);
+        match line {
+            Line::Separator if ends.is_empty() => {}
+            Line::Separator => hasher.write(b"+"),
+            _ => hasher.write(text),
+        }
     }
 
     /// Takes the next bytes of a file that is not of reads. Their order may matter, so the whole file is one record.

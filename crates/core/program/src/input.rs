@@ -47,6 +47,8 @@ pub struct InputFile {
     pub(crate) bam_qualities: BamQualities,
     /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
     pub(crate) has_writer: bool,
+    /// Whether it lies in an archive.
+    pub(crate) is_member: bool,
     /// Whether it is the parts of a dataset end to end, whose records have been unpacked and checked already.
     pub is_cut: bool,
 }
@@ -77,6 +79,7 @@ impl InputFile {
             wants_checksum: false,
             bam_qualities: BamQualities::SAMTOOLS,
             has_writer: false,
+            is_member: false,
             is_cut: false,
         }
     }
@@ -132,7 +135,12 @@ impl InputFile {
             None => Err(io::Error::other("it has been read already")),
         };
         let (on_warning, bam_qualities) = (self.on_warning.clone(), self.bam_qualities);
-        Self { on_warning, bam_qualities, ..Self::new(format!("{}({path})", self.name), open) }
+        Self {
+            on_warning,
+            bam_qualities,
+            is_member: true,
+            ..Self::new(format!("{}({path})", self.name), open)
+        }
     }
 
     /// Sets the function that receives each warning as soon as it arises, with the file's name in front.

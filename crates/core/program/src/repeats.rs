@@ -1,15 +1,22 @@
 //! The one rule by which two inputs are found to have the same records.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ffi::OsStr};
 
-use crate::{Fingerprint, InputSummary, Sha256};
+use crate::{Fingerprint, InputSummary, Sha256, stem_and_ending};
 
 /// The files that have been read so far, each under the number of its group, such as a result, a dataset or a source.
 ///
-/// Two are the same if they share a fingerprint. What was stored without fingerprints is compared by its checksum. Only where two have
-/// no kind of hash in common do an equal name, size and number of records stand for one. A file with no records repeats nothing.
+/// Two are the same if they share a fingerprint. Names count only where one of the two has none. Then they are the same if they share a
+/// checksum; if they have as many records, and names that differ only in a compressor's ending; or if they have no kind of hash in
+/// common, and an equal name, size and number of records. A file with no records repeats nothing.
 #[derive(Default)]
-pub struct SeenFiles<'a>(BTreeMap<Mark<'a>, InGroup<'a>>);
+pub struct SeenFiles<'a> {
+    marks: BTreeMap<Mark<'a>, InGroup<'a>>,
+    by_stem: BTreeMap<(&'a OsStr, u64), Packings<'a>>,
+}
+
+/// Files of one stem and number of records, by their compressor's ending, and by whether they lack fingerprints.
+type Packings<'a> = BTreeMap<(&'a OsStr, bool), InGroup<'a>>;
 
 /// A group's number, and one of its files.
 type InGroup<'a> = (usize, &'a InputSummary);
@@ -35,11 +42,21 @@ impl<'a> SeenFiles<'a> {
         };
         let repeated = hashes()
             .chain((0..4).filter(|other| other & kinds == 0).map(label))
-            .find_map(|mark| self.0.get(&mark).copied().filter(|&(first, _)| first != group));
+            .find_map(|mark| self.marks.get(&mark).copied().filter(|&(first, _)| first != group));
         for mark in hashes().chain([label(kinds)]) {
-            self.0.entry(mark).or_insert((group, file));
+            self.marks.entry(mark).or_insert((group, file));
         }
-        repeated
+        repeated.or(self.add_by_stem(group, file))
+    }
+
+    /// Unequal checksums say nothing of a copy that is packed otherwise.
+    fn add_by_stem(&mut self, group: usize, file: &'a InputSummary) -> Option<InGroup<'a>> {
+        let ((stem, ending), is_unknown) = (stem_and_ending(&file.name), file.lacks_fingerprints());
+        let packings = self.by_stem.entry((stem, file.records)).or_default();
+        packings.entry((ending, is_unknown)).or_insert((group, file));
+        packings.iter().find_map(|(&(other, is_other_unknown), &copy)| {
+            (other != ending && (is_unknown || is_other_unknown) && copy.0 != group).then_some(copy)
+        })
     }
 
     /// A file that is in two of `groups`, and the places of those.

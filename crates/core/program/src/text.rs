@@ -97,6 +97,9 @@ impl<R: Records> Parser<'_, R> {
     fn all(&mut self, only: Option<SequenceFormat>) -> Result<u64, CutError> {
         self.refuse_lookalikes()?;
         let unexpected = match only {
+            None if self.contents.file.is_member => {
+                "neither FASTA nor FASTQ, which start with '>' and '@' (unpack the archive, and give its files of reads)"
+            }
             None => "neither FASTA nor FASTQ, which start with '>' and '@' (give a list of files as @LIST)",
             Some(SequenceFormat::Fasta) => "not FASTA, which starts with '>'",
             Some(SequenceFormat::Fastq) => "not FASTQ, which starts with '@'",
@@ -207,7 +210,8 @@ impl<R: Records> Parser<'_, R> {
             && let before = rest
             && let Some([header, bases, separator, qualities]) = split_off_fastq_record(&mut rest)
         {
-            self.fingerprint.add_read(&before[..before.len() - rest.len()]);
+            let (text, plus) = (&before[..before.len() - rest.len()], header.len() + bases.len() + 2);
+            self.fingerprint.add_fastq_read(text, plus..plus + separator.len());
             outcome = (self.records.text(Line::Header, header))
                 .and_then(|()| self.records.text(Line::Sequence, bases))
                 .and_then(|()| self.records.text(Line::Separator, separator))

@@ -126,10 +126,11 @@ fn each_member_is_a_file_of_its_own_and_notes_are_left_out_aloud() {
 #[test]
 fn what_may_hold_reads_is_never_left_out() {
     let qseq = [&b"M\t1\t"[..], &[b'A'; 36]].concat();
-    let cases: [(Member, &str); 10] = [
+    let cases: [(Member, &str); 11] = [
         (("b.fq", &FASTQ[1..]), "all(b.fq): line 1: neither FASTA nor FASTQ"),
         (("b.txt", &[&FASTQ[1..], FASTQ].concat()), "all(b.txt): line 1: neither FASTA nor FASTQ"),
-        (("qseq.txt", &qseq), "neither FASTA nor FASTQ"),
+        (("qseq.txt", &qseq), "(unpack the archive"),
+        (("b.bai", &gzip(FASTQ)), "named like a note, but begins like reads"),
         (("b.fq", &FASTQ[..10]), "the file ends within this record"),
         (("b.fq.gz", &gzip(FASTQ)[..20]), "the gzip data is cut short"),
         (("b.cram", b"CRAM\x03"), "is CRAM"),
@@ -172,6 +173,34 @@ fn no_flipped_bit_changes_the_reads() {
                 Err(error) => assert!(matches!(error, CutError::Malformed { .. }), "bit {bit}: {error}"),
             }
         }
+    }
+}
+
+#[test]
+fn a_zip_whose_directory_gives_reads_the_name_of_an_index_is_refused() {
+    let mut bytes = zip(CompressionMethod::STORE, &[TWO[0], ("b.fsi", &gzip(FASTA))]);
+    let in_directory = bytes.windows(5).rposition(|it| it == b"b.fsi").unwrap();
+    bytes[in_directory + 2] = b'c';
+    expect_refusal(file(&bytes), "another name in the directory");
+}
+
+#[test]
+fn a_tar_with_a_label_or_of_the_oldest_kind_is_read() {
+    let old = |kind, data: &[u8]| {
+        let mut header = tar::Header::new_old();
+        header.set_path("@a.fq").unwrap();
+        header.set_entry_type(EntryType::new(kind));
+        header.as_old_mut().size = [0; 12];
+        if !data.is_empty() {
+            header.set_size(data.len() as u64);
+        }
+        header.set_cksum();
+        [header.as_bytes(), data].concat()
+    };
+    let (labelled, mut oldest) = ([old(b'V', b""), tar(&TWO[..1])].concat(), old(0, FASTQ));
+    oldest.resize(4 * 512, 0);
+    for bytes in [gzip(&labelled), labelled, oldest] {
+        assert_eq!(read(&file(&bytes)).unwrap(), "GATTACA ");
     }
 }
 

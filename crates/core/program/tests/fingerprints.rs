@@ -53,6 +53,18 @@ fn slices_shares_packing_order_and_line_ends_change_no_fingerprint() {
 }
 
 #[test]
+fn a_name_after_the_plus_changes_no_fingerprint() {
+    let fastq = |after: fn(usize) -> String| {
+        reads(|name, bases| format!("@{name}\n{bases}\n+{}\n{}\n", after(name), "I".repeat(bases.len())))
+            .concat()
+    };
+    let (bare, named) = (fastq(|_| String::new()), fastq(|name| format!("{name} length={name}")));
+    for same in [named.replace('\n', "\r\n"), named, fastq(|_| "+".repeat(1000) + " ")] {
+        assert_eq!(read(same).fingerprints, read(&bare).fingerprints);
+    }
+}
+
+#[test]
 fn a_file_repeats_no_other_whose_names_bases_or_qualities_differ_and_an_empty_one_none() {
     let files = [
         "@a\nAC\n+\nII\n@b\nGT\n+\nII\n",
@@ -77,9 +89,14 @@ fn what_was_stored_without_a_fingerprint_is_compared_by_what_it_has() {
         (old("other", new.sha256), true),
         (old("reads", Some(Sha256::of(b"b"))), false),
         (old("reads", None), true),
-        (old("reads.gz", None), false),
+        (old("reads.gz", None), true),
+        (old("run/reads.gz", Some(Sha256::of(b"b"))), true),
+        (InputSummary { records: 2, ..old("reads.gz", None) }, false),
+        (InputSummary { name: "reads.gz".into(), ..read(">b\nACGT\n") }, false),
     ] {
-        assert_eq!(SeenFiles::shared_by([old, new.clone()].chunks(1)).is_some(), is_same);
+        for both in [[old.clone(), new.clone()], [new.clone(), old]] {
+            assert_eq!(SeenFiles::shared_by(both.chunks(1)).is_some(), is_same, "{both:?}");
+        }
     }
     for [mut all, share] in [[new.clone(), old("", None)], [old("", None), new.clone()]] {
         all.add(&share);

@@ -95,10 +95,15 @@ impl FilesRead {
         let (mut seen, mut is_warned) = (SeenFiles::default(), false);
         for (at, new @ (file, _)) in all.0.iter().enumerate() {
             let Some((first, other)) = seen.add(at, file).filter(|_| at >= checked) else { continue };
-            let equal = format!("{} and {} have the same contents", other.name, file.name);
-            ensure!(are_twins(&all.0[first], new)?, "{equal}, so one file is given more than once. {ADVICE}");
+            let both = format!("{} and {}", other.name, file.name);
+            let have =
+                if file.lacks_fingerprints() || other.lacks_fingerprints() { "seem to have" } else { "have" };
+            ensure!(
+                are_twins(&all.0[first], new)?,
+                "{both} {have} reads in common, so one file is given more than once. {ADVICE}"
+            );
             if !std::mem::replace(&mut is_warned, true) {
-                warn(progress, &format!("{equal}, and each is counted"));
+                warn(progress, &format!("{both} have the same contents, and each is counted"));
             }
         }
         Ok(all)

@@ -36,14 +36,14 @@ pub enum Archive {
 
 impl Archive {
     /// So many of a file's first bytes tell whether it is an archive.
-    pub const HEAD_BYTES: usize = 265;
+    pub const HEAD_BYTES: usize = tar::BLOCK_BYTES;
 
     pub fn of(head: &[u8]) -> Option<Self> {
-        match head.get(257..Self::HEAD_BYTES) {
+        match head.get(257..265) {
             // The second is a zip with no members.
             _ if head.starts_with(b"PK\x03\x04") || head.starts_with(b"PK\x05\x06") => Some(Self::Zip),
             Some(b"ustar\x0000" | b"ustar  \0") => Some(Self::Tar),
-            _ => None,
+            _ => tar::is_header(head).then_some(Self::Tar),
         }
     }
 

@@ -9,7 +9,7 @@ use crate::text::{BYTE_ORDER_MARK, decode::Compression};
 pub const HEAD_BYTES: u64 = 64 << 10;
 
 /// How the names of checksums, reports, tables and indexes end.
-const NOTE_ENDINGS: &str = ".md5 .sha1 .sha256 .sha512 .md .rst .pdf .doc .docx .htm .html .css .js .png .jpg .svg _fastqc.zip \
+const NOTE_ENDINGS: &str = ".md5 .md5sum .sha1 .sha256 .sha512 .md .rst .pdf .doc .docx .htm .html .css .js .png .jpg .svg _fastqc.zip \
                             .csv .tsv .xls .xlsx .json .xml .yaml .yml .log .bai .csi .fai .gzi .pbi .dict .gff .gff3 .gtf .bed .jsonl";
 const NOTE_NAMES: &str =
     "readme license md5 md5sum md5sums sha1sums sha256sums checksums manifest thumbs.db desktop.ini";
@@ -39,8 +39,9 @@ impl Kind {
         let begins_record = |line: &[u8]| matches!(line.first(), Some(b'>' | b'@'));
         let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
         if is_named_as_note {
-            // A sequence dictionary is a header of SAM.
-            let is_doubtful = begins_record(head) && !name.ends_with(b".dict");
+            // A sequence dictionary is a header of SAM, and two kinds of index are always compressed.
+            let is_doubtful = begins_record(head) && !name.ends_with(b".dict")
+                || Compression::of(head).is_some() && !name.ends_with(b".csi") && !name.ends_with(b".pbi");
             return if is_doubtful { Self::Doubtful } else { Self::Note };
         }
         // Older instruments called their FASTQ `s_1_sequence.txt`.

@@ -5,16 +5,32 @@ use std::{
     io::{self, Read},
 };
 
-use tar::EntryType;
+use tar::{EntryType, Header};
 
 use super::{Checked, Raw, Walk, explain};
 
 /// The library holds a member's long name and attributes in memory, whatever size they claim.
 const HEADERS_BYTES_MAX: u64 = 16 << 20;
 
+pub const BLOCK_BYTES: usize = 512;
+
+/// Whether `head` begins with a header whose checksum holds. The oldest tars have no other mark, nor has GNU's label.
+pub fn is_header(head: &[u8]) -> bool {
+    // No text has a NUL.
+    let Some(block) = head.get(..BLOCK_BYTES).filter(|block| block.contains(&0)) else { return false };
+    let mut header = Header::from_byte_slice(block).clone();
+    let stated = header.cksum().ok();
+    header.set_cksum();
+    stated.is_some() && stated == header.cksum().ok()
+}
+
 pub fn walk(raw: &mut Raw, walk: &mut Walk) -> io::Result<()> {
     let (allowed, damaged) = (Cell::new(HEADERS_BYTES_MAX), |error| explain("the tar data", error));
-    let mut archive = tar::Archive::new(Unending { raw, allowed: &allowed });
+    let (mut rest, mut first) = (Unending { raw, allowed: &allowed }, [0; BLOCK_BYTES]);
+    rest.read_exact(&mut first).map_err(damaged)?;
+    // GNU's label has an empty field for its size, which the library refuses.
+    let is_label = is_header(&first) && Header::from_byte_slice(&first).entry_type().as_byte() == b'V';
+    let mut archive = tar::Archive::new(first[if is_label { BLOCK_BYTES } else { 0 }..].chain(rest));
     for entry in archive.entries().map_err(damaged)? {
         let entry = entry.map_err(damaged)?;
         let (path, bytes, kind) =

@@ -49,7 +49,9 @@ pub fn walk(raw: &mut Raw, walk: &mut Walk) -> io::Result<()> {
     let directory = Directory::read(file, bytes)?;
     let mut raw = raw.take(directory.end);
     for entry in &directory.entries {
-        skip_to(&mut raw, &directory, entry.offset).and_then(|()| skip_header(&mut raw)).map_err(damaged)?;
+        skip_to(&mut raw, &directory, entry.offset)
+            .and_then(|()| skip_header(&mut raw, &entry.path))
+            .map_err(damaged)?;
         let mut packed = raw.by_ref().take(entry.packed_bytes);
         entry.add_to(walk, &mut packed)?;
         // A decoder may leave the last few bytes unread. More could be another member.
@@ -68,15 +70,20 @@ fn skip_to(raw: &mut io::Take<impl Read>, directory: &Directory, offset: u64) ->
     io::copy(&mut raw.take(gap), &mut io::sink()).map(drop)
 }
 
-/// The library would fetch each header by itself, which costs a bucket a request.
-fn skip_header(raw: &mut impl Read) -> io::Result<()> {
+/// The library would fetch each header by itself, which costs a bucket a request. No checksum covers a name, which decides
+/// whether a member is left out, so the header must agree with the directory's `path`.
+fn skip_header(raw: &mut impl Read, path: &[u8]) -> io::Result<()> {
     let mut header = [0; LOCAL_HEADER_BYTES];
     raw.read_exact(&mut header)?;
     let [b'P', b'K', 3, 4, .., name_low, name_high, extra_low, extra_high] = header else {
         return Err(io::Error::other("a member has no header"));
     };
-    let lengths = [[name_low, name_high], [extra_low, extra_high]].map(u16::from_le_bytes);
-    io::copy(&mut raw.take(lengths.into_iter().map(u64::from).sum()), &mut io::sink()).map(drop)
+    let mut name = vec![0; u16::from_le_bytes([name_low, name_high]).into()];
+    raw.read_exact(&mut name)?;
+    if name != path {
+        return Err(io::Error::other("a member has another name in the directory"));
+    }
+    io::copy(&mut raw.take(u16::from_le_bytes([extra_low, extra_high]).into()), &mut io::sink()).map(drop)
 }
 
 impl Entry {
