@@ -64,4 +64,5 @@ pub use storage::{
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, KeyUse, NewUpload,
     STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
+    check_stated_sound,
 };

@@ -102,7 +102,7 @@ pub struct KeyUse {
     /// All the files that the job reads. It is null for an open upload, and once a failed job has lost its list.
     #[schema(value_type = Option<Vec<Object>>)]
     pub files: Option<Vec<InputSummary>>,
-    /// Whether the grid knows that no release before 0.6.0 read any of them. Those read some files otherwise.
+    /// Whether the grid knows that no release before 0.6.0 read any of them, or has a submitter's word that they are sound.
     #[serde(default)]
     pub read_as_today: bool,
     /// The `input_version` with which the upload was opened, if the grid has noted one.
@@ -113,6 +113,21 @@ pub struct KeyUse {
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub submitted_input: Option<Hash>,
+}
+
+/// Refuses stored `input` that release 0.5.0 or earlier may have read, unless it `is_stated` to be sound, and the grid's `format` can
+/// record that. A client checks it too, since a coordinator of 0.8.0 does not.
+pub fn check_stated_sound(input: &str, is_stated: bool, format: u32) -> Result<(), Problem> {
+    let why = match (is_stated, format) {
+        (true, 8..) => return Ok(()),
+        (true, _) => "a receipt cannot record --assume-sound until the grid's operator has upgraded to 0.9.0 and run `assay cluster activate`".into(),
+        (false, _) => format!(
+            "{input} may have been read by release 0.5.0 or earlier. If so, and if it was FASTA with comment lines, or Phred+64 under \
+             --min-quality, the result would be wrong. Submit its files again. Or, if you know it to be sound, give --assume-sound, \
+             which the receipt will record"
+        ),
+    };
+    Err(Cause::Invalid.because(why))
 }
 
 impl KeyUse {
@@ -260,7 +275,7 @@ pub struct UploadSources {
     pub upload: Upload,
     /// For each source, its parts if it has finished, and otherwise null.
     pub sources: Vec<Option<SourceParts>>,
-    /// As in a [`KeyUse`].
+    /// Whether the grid knows that no release before 0.6.0 read any of them. Those read some files otherwise.
     #[serde(default)]
     pub read_as_today: bool,
 }

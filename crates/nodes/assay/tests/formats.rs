@@ -183,20 +183,37 @@ fn no_dataset_of_0_5_0_is_counted_without_a_word_of_how_that_release_read_it() -
     let mut grid = Grid::empty()?;
     unpack(&Path::new(FIXTURES).join("0.5.0/datasets.tar.gz"), grid.dir.path())?;
     grid.start_trusted_nodes()?;
-    for is_activated in [false, true] {
-        for dataset in grid.json::<Vec<Dataset>>("dataset list")? {
-            let submit = format!("job submit dataset:{}", dataset.id);
-            let said = grid.run(&submit).unwrap_err().to_string();
-            assert!(said.contains("FASTA with comment lines"), "{said}");
-            match grid.run(&format!("{submit} --assume-sound")) {
-                Ok(job) => assert!(is_activated && grid.status(&job)?.stated_sound),
-                Err(refusal) => {
-                    assert!(!is_activated && refusal.to_string().contains("cluster activate"), "{refusal}")
-                }
-            }
-        }
-        grid.run("cluster activate")?;
+    grid.start(&format!(
+        "worker run --dir worker {ANY_PC} --invitation {}",
+        grid.run("invitation create newcomer")?
+    ))?;
+    let refusal = |line: &str| grid.run(line).expect_err(line).to_string();
+    let datasets: Vec<Dataset> = grid.json("dataset list")?;
+    let upload = grid.read("first-upload")?;
+    grid.run(&format!("job add {upload} --source 1 2.fq"))?;
+    let submit = |dataset: &Dataset| format!("job submit --key {0} --keep-input dataset:{0}", dataset.id);
+    let commands = Vec::from_iter(datasets.iter().map(submit).chain([format!("job close {upload}")]));
+    for command in &commands {
+        assert!(refusal(command).contains("FASTA with comment lines"), "{command}");
+        assert!(refusal(&format!("{command} --assume-sound")).contains("cluster activate"), "{command}");
     }
+    grid.run("cluster activate")?;
+    for command in &commands {
+        assert!(refusal(command).contains("FASTA with comment lines"), "{command}");
+        let job = grid.run(&format!("{command} --assume-sound"))?;
+        assert_eq!(grid.run(&format!("{command} --assume-sound"))?, job);
+        grid.run(&format!("job wait {job} --timeout 5m"))?;
+        grid.run(&format!("job fetch {job} --out {job}"))?;
+        for report in [format!("job status {job}"), format!("result verify {job}")] {
+            assert!(grid.run(&report)?.contains("A submitter has stated so"), "{report}");
+        }
+        let status = grid.status(&job)?;
+        assert!(status.stated_sound && status.dataset.is_some() >= command.contains("--keep-input"));
+        if let Some(copy) = status.dataset {
+            assert!(refusal(&format!("job submit dataset:{copy}")).contains("FASTA with comment lines"));
+        }
+    }
+    assert!(!grid.status(&grid.run("job submit --assume-sound 2.fq")?)?.stated_sound);
     Ok(())
 }
 

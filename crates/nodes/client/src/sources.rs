@@ -136,7 +136,7 @@ impl Client {
         allow_repeats: bool,
         assume_sound: bool,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources, .. } = match self.upload_sources(id).await {
+        let UploadSources { upload, sources, read_as_today } = match self.upload_sources(id).await {
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
                 return self.check_closed(id, problem).await;
             }
@@ -152,6 +152,9 @@ impl Client {
                 sources.len(),
                 unfinished.join(", ")
             );
+        }
+        if !read_as_today {
+            self.check_doubted(&format!("a source of job {id}"), assume_sound).await?;
         }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));

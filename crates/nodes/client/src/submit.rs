@@ -11,7 +11,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
+    Cause, ClusterStatus, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
+    check_stated_sound,
     notary::{Measured, UNREAD, parse_bearer},
     signed_url::without_signature,
 };
@@ -165,6 +166,9 @@ impl Client {
         let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
         draft.program.version = versions_max.fold(draft.program.version, u32::min);
         request.check_can_recut(&draft, catalog)?;
+        if let Some(doubted) = request.all_datasets().into_iter().find(|it| !it.read_as_today) {
+            self.check_doubted(&format!("dataset {}", doubted.dataset.id), request.room.assume_sound).await?;
+        }
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -227,6 +231,12 @@ impl Client {
             }
             Err(error) => Err(UnfinishedUpload { id: upload.id, error }.into()),
         }
+    }
+
+    /// See [`check_stated_sound`].
+    pub(crate) async fn check_doubted(&self, input: &str, is_stated: bool) -> Result<(), Error> {
+        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
+        Ok(check_stated_sound(input, is_stated, cluster.format)?)
     }
 
     /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are

@@ -375,6 +375,25 @@ fn a_dataset_that_a_job_has_copied_expires_a_whole_period_after_that_job() {
 }
 
 #[test]
+fn a_copy_of_a_doubted_dataset_is_doubted_and_rests_on_the_same_statement() {
+    let mut grid = Grid::new();
+    grid.begin(1, Terms { keeps_input: true, ..given(1, 1) });
+    grid.order(Action::NoteOlderReader(JobId(1)));
+    grid.order(Action::StateSound(JobId(1)));
+    grid.submit(1, &[piece(1, MB)]);
+    grid.stop(1);
+    for (job, copied) in [(2, grid.ledger.job(JobId(1)).unwrap().dataset), (3, None)] {
+        grid.open(job);
+        grid.order(Action::NoteCopied(JobId(job), Vec::from_iter(copied)));
+        assert_eq!(grid.ledger.inputs_read_by(JobId(job)).count(), copied.iter().count());
+        grid.submit(job, &[piece(2, MB)]);
+        assert_eq!(grid.ledger.may_have_older_reader(JobId(job)), copied.is_some());
+        assert_eq!(grid.ledger.is_stated_sound(JobId(job)), copied.is_some());
+        grid.stop(job);
+    }
+}
+
+#[test]
 fn an_operator_can_delete_what_notaries_spare_of_an_upload_that_has_expired() {
     let mut grid = Grid::new();
     grid.open(1);

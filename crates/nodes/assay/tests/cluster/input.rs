@@ -174,7 +174,7 @@ fn an_import_judges_the_encoding_by_the_whole_object_or_takes_it_as_stated() {
     assert_eq!(root("s3://lab/late.fq").unwrap(), reads.root);
 }
 
-/// A way to the coordinator on which our client calls itself `release`, and says `instead` where it means `text`, which is as long.
+/// A way to the coordinator on which our client calls itself `release`, and hears `instead` for `text`, which is as long.
 pub fn api_as(cluster: &Cluster, release: &str, (text, instead): (&str, &str)) -> String {
     use std::net::{Shutdown, TcpListener, TcpStream};
 
@@ -192,9 +192,10 @@ pub fn api_as(cluster: &Cluster, release: &str, (text, instead): (&str, &str)) -
         _ = to.shutdown(Shutdown::Both);
     };
     let name = concat!("assay/", env!("CARGO_PKG_VERSION"));
-    let in_requests = vec![(name.into(), format!("assay/{release}")), (text.into(), instead.into())];
+    let in_requests = vec![(name.into(), format!("assay/{release}"))];
     // The client must not learn of another way.
-    let in_replies = vec![(assay_api::COORDINATORS_HEADER.into(), "nothing".into())];
+    let in_replies =
+        vec![(assay_api::COORDINATORS_HEADER.into(), "nothing".into()), (text.into(), instead.into())];
     let address = cluster.manifest().api[0].trim_start_matches("http://").to_owned();
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {

@@ -1,7 +1,7 @@
 //! Stored input that release 0.5.0 or earlier may have misread. The parts do not show whether it did, and a job on them would
 //! finalize a wrong root. So such a job needs its submitter's word, which its status and its receipt then repeat.
 
-use assay_api::{Cause, Problem};
+use assay_api::{Problem, check_stated_sound};
 use assay_dataflow::{DatasetName, JobId};
 use assay_ledger::{Action, Ledger};
 
@@ -17,7 +17,7 @@ pub(super) fn check_datasets(
     let is_doubted =
         |name: &&DatasetName| ledger.kept_input(**name).is_ok_and(|it| ledger.may_have_older_reader(it.job));
     let Some(name) = names.iter().find(is_doubted) else { return Ok(false) };
-    check_statement(ledger, &format!("dataset {name}"), is_stated).map(|()| true)
+    check_stated_sound(&format!("dataset {name}"), is_stated, ledger.format()).map(|()| true)
 }
 
 /// Likewise for an upload's finished sources, which nobody reads again. It records the statement.
@@ -30,7 +30,7 @@ pub(super) async fn check_sources(
     if !submitter.ledger.may_have_older_reader(upload) {
         return Ok(());
     }
-    check_statement(&submitter.ledger, &format!("a source of job {upload}"), is_stated)?;
+    check_stated_sound(&format!("a source of job {upload}"), is_stated, submitter.ledger.format())?;
     state_sound(shared, submitter, upload).await
 }
 
@@ -41,7 +41,7 @@ pub(super) fn check_upload(ledger: &Ledger, upload: JobId) -> Result<(), Problem
     {
         return Ok(());
     }
-    check_statement(ledger, "a dataset of this job", false)
+    check_stated_sound("a dataset of this job", false, ledger.format())
 }
 
 pub(super) async fn state_sound(
@@ -55,15 +55,7 @@ pub(super) async fn state_sound(
     Ok(())
 }
 
-fn check_statement(ledger: &Ledger, input: &str, is_stated: bool) -> Result<(), Problem> {
-    let why = match (is_stated, ledger.format()) {
-        (true, 8..) => return Ok(()),
-        (true, _) => "a receipt cannot record --assume-sound until the grid's operator has run `assay cluster activate`".into(),
-        (false, _) => format!(
-            "{input} may have been read by release 0.5.0 or earlier. If so, and if it was FASTA with comment lines, or Phred+64 under \
-             --min-quality, the result would be wrong. Submit its files again. Or, if you know it to be sound, give --assume-sound, \
-             which the receipt will record"
-        ),
-    };
-    Err(Cause::Invalid.because(why))
+/// Whether a key must not find this job, since nothing vouches for how its files were read.
+pub(super) fn is_unvouched(ledger: &Ledger, job: JobId) -> bool {
+    ledger.may_have_older_reader(job) && !ledger.is_stated_sound(job)
 }

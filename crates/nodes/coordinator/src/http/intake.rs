@@ -47,7 +47,7 @@ pub async fn open(
     check_client(&headers, &draft)?;
     check_name("the key", &key, KEY_BYTES_MAX)?;
     let made = submitter.ledger.id_of_key(&submitter.name, &key).and_then(|id| submitter.ledger.job(id));
-    if let Some(job) = made.filter(|job| submitter.ledger.may_have_older_reader(job.id)) {
+    if let Some(job) = made.filter(|job| doubted_inputs::is_unvouched(&submitter.ledger, job.id)) {
         return Err(KeyUse::may_be_misread(job.id));
     }
     check_pipeline(&draft, shared.catalog.as_ref())?;

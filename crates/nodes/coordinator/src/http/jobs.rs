@@ -10,6 +10,7 @@ use assay_protocol::{Access, ClientCapability};
 use axum::{
     Json,
     extract::{Path, Query, State},
+    http::HeaderMap,
     response::IntoResponse,
 };
 use futures::{StreamExt, stream};
@@ -115,8 +116,11 @@ pub async fn receipt(
     State(shared): Api,
     Reader(ledger): Reader,
     Path(id): Path<String>,
+    request: HeaderMap,
 ) -> JsonReply<SignedReceipt> {
-    signed_receipt(&shared, &ledger, find(&ledger, &id)?).map(Json)
+    let job = find(&ledger, &id)?;
+    let signed = signed_receipt(&shared, &ledger, job)?;
+    report::check_can_verify(&request, job).map(|()| Json(signed))
 }
 
 /// The receipt, without its list of files.

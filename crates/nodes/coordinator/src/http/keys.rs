@@ -4,7 +4,7 @@ use assay_api::KeyUse;
 use axum::{Json, extract::Query};
 use serde::Deserialize;
 
-use super::auth::Submitter;
+use super::{auth::Submitter, doubted_inputs::is_unvouched};
 
 #[derive(Deserialize)]
 pub struct KeyQuery {
@@ -26,7 +26,7 @@ fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<Key
         id,
         draft: ledger.draft_of_key(name, key)?.clone(),
         files: listed.map(|job| job.inputs.to_vec()),
-        read_as_today: !ledger.may_have_older_reader(id),
+        read_as_today: !is_unvouched(ledger, id),
         input_version: ledger.input_version(id),
         submitted_input: job.map(|job| job.input.hash),
     })

@@ -151,6 +151,7 @@ pub async fn short_receipt(
     request: HeaderMap,
 ) -> Result<Response, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
+    ledger.job(id).map_or(Ok(()), |job| super::report::check_can_verify(&request, job))?;
     Ok(attachment("receipt", results.download(&ledger, id, Wanted::ShortReceipt, from.ip(), &request).await?))
 }
 

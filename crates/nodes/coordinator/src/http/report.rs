@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Ancestor, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase,
-    Receipt, RemainingRisk, RoomWait, StageActivity, StageProof, StageStatus, numeric_params,
+    Activity, Ancestor, Cause, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase,
+    Problem, Receipt, RemainingRisk, RoomWait, StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_program::without_folders;
 use assay_protocol::ProgramVersion;
+use axum::http::{HeaderMap, header::USER_AGENT};
 
 use crate::shared::{Shared, View, unix_time};
 
@@ -206,6 +207,18 @@ pub fn risk(ledger: &Ledger, job: &Job, ancestors: &[Ancestor]) -> RemainingRisk
     let mut risk = RemainingRisk::of(&job.pipeline).inheriting(ancestors);
     risk.assumptions.extend(ledger.is_stated_sound(job.id).then(|| RemainingRisk::STATED_SOUND.into()));
     risk
+}
+
+/// Refuses a receipt with fingerprints to a client before 0.9.0, which would drop them, and then take the signature for a forgery.
+pub fn check_can_verify(request: &HeaderMap, job: &Job) -> Result<(), Problem> {
+    let client = request.get(USER_AGENT).and_then(|name| name.as_bytes().strip_prefix(b"assay/0."));
+    if matches!(client, Some([b'0'..=b'8', b'.', ..]))
+        && can_be_summed(job)
+        && job.inputs.iter().any(|file| !file.fingerprints.is_empty())
+    {
+        return Err(Cause::Invalid.because("this result's receipt needs assay 0.9.0 or later; upgrade assay"));
+    }
+    Ok(())
 }
 
 /// Only a count of every k-mer can go into a sum. No other receipt has fingerprints, so that release 0.8.0 can still check those.

@@ -45,13 +45,20 @@ fn a_key_finds_its_job_for_the_same_request_and_names_it_to_any_other() {
     scene.write("long.fq", &seeded::fastq(4, 9));
     let counted = scene.job("--key counted a.fq b.fq long.fq").id;
     assert_eq!(scene.job("--key counted --no-checksums a.fq b.fq long.fq").id, counted);
-    for other in
-        ["a.fq c.fq long.fq", "a.fq b.fq", "--k 21 a.fq b.fq long.fq", "--reducers 3 a.fq b.fq long.fq"]
-    {
+    for other in [
+        "a.fq c.fq long.fq",
+        "a.fq b.fq",
+        "--k 21 a.fq b.fq long.fq",
+        "--reducers 3 a.fq b.fq long.fq",
+        "--keep-input a.fq b.fq long.fq",
+    ] {
         scene.expect_refusal(&format!("--key counted {other}"), &counted.to_string());
     }
     let imported = scene.job("--key imported s3://lab/{a,b}.fq").id;
     assert_eq!(scene.job("--key imported s3://lab/{a,b}.fq").id, imported);
+    for other in ["s3://lab/a.fq", "s3://lab/{a,b,c}.fq", "--k 21 s3://lab/{a,b}.fq"] {
+        scene.expect_refusal(&format!("--key imported {other}"), &imported.to_string());
+    }
     scene.run("cp c.fq b.fq; touch -d tomorrow b.fq");
     scene.expect_refusal("--key imported s3://lab/{a,b}.fq", &imported.to_string());
     scene.job("--key shown --pipeline show a.fq long.fq");

@@ -129,3 +129,33 @@ fn a_pipelines_input_that_has_too_many_parts_only_once_unpacked_is_refused_befor
     scene.expect_refusal("--pipeline lines many.zst", "parts that a job may have");
     assert!(block_on(scene.cluster.client().quotas()).unwrap().iter().all(|it| it.uploads.is_empty()));
 }
+
+#[test]
+fn a_client_of_0_8_0_gets_a_receipt_that_it_can_check_or_is_told_to_upgrade() {
+    let scene = Scene::new(1);
+    let api = api_as(&scene.cluster, "0.8.0", ("", ""));
+    let [plain, summable] = ["a.fq", "--min-count 1 a.fq"].map(|words| scene.job(words).id);
+    scene.run(&format!("ASSAY_API={api} assay job fetch {plain} --out plain"));
+    scene.run(&format!("assay job publish {summable} --title Reads"));
+    let kmer = "A".repeat(31);
+    for command in
+        [format!("job fetch {summable} --out all"), format!("result query {api}/results/{summable} {kmer}")]
+    {
+        let said = scene.bash(&format!("ASSAY_API={api} assay {command}")).succeed().unwrap_err().to_string();
+        assert!(said.contains("upgrade assay"), "{said}");
+    }
+}
+
+/// The coordinator here doubts nothing, as one of 0.8.0 refuses nothing. Only its replies say that the input is doubted.
+#[test]
+fn the_client_refuses_doubted_input_by_itself() {
+    let scene = Scene::new(1);
+    let (dataset, upload) = (scene.keep("a.fq"), scene.run("assay job open --sources 1"));
+    scene.run(&format!("assay job add {upload} --source 0 a.fq"));
+    // A client takes a missing field for false.
+    let api = api_as(&scene.cluster, "0.9.0", ("read_as_today", "read_as_never"));
+    for command in [format!("job submit {dataset}"), format!("job close {upload}")] {
+        let said = scene.bash(&format!("ASSAY_API={api} assay {command}")).succeed().unwrap_err().to_string();
+        assert!(said.contains("give --assume-sound"), "{said}");
+    }
+}
