@@ -27,7 +27,7 @@ any table can come in.
 | The roofline, s | 295 | 295 | |
 | Input sent, times | 1.45 | 1.00 | -31% |
 
-The real notaries sent much of the input twice, and the simulated ones did not. The cause is not known.
+The real notaries sent much of the input twice, and the simulated ones did not. [The cause](#why-real-notaries-send-input-twice) is below.
 
 The share of the link that an upload of 64 MiB parts uses, with 20,000 parts in the simulation:
 
@@ -39,8 +39,44 @@ The share of the link that an upload of 64 MiB parts uses, with 20,000 parts in 
 | 10 | 1,000 | 30% | 31% |
 | 10 | 10,000 | not run | 78% |
 
-At 31%, the upload of `tidewater-1g` alone takes about 19 hours. No run of that profile or of `tidewater-100` is recorded yet.
+## The figures of 0.8.0
+A tenth of `tidewater-1g`, with [a review every 12.5 s](simulator-speed.md). Its floor is 26,392 s, and its roofline 39,952 s.
 
-## The simulator's own time
-It is no faster than it was. In four seconds of a tenth's upload, in the dev profile, over half of the samples were in searching and
-walking B-trees. The named callers were the scheduler's `review_runners` and `measure_uplink`.
+| Seed | The wait, s | The upload, s | Input sent, times | Notaries' share of the runs | Tasks made again, of 41,656 |
+|---|---|---|---|---|---|
+| 1 | 102,866 | 57,963 | 1.54 | 5.5% | 10,901 |
+| 2 | 104,336 | 58,105 | 1.65 | 5.5% | 10,932 |
+| 3 | 104,032 | 58,213 | 1.50 | 5.3% | 11,860 |
+
+So the wait is 29 hours, and the upload 16 of them. On seed 2 the unchecked leg takes 83,373 s, so the price of trust is 1.25. That leg's own
+roofline is too high, since it counts tables that only a seal would read. The sealed leg's bytes a base are 0.259 of upload, 0.153 of
+witnesses, 0.087 of result and 0.075 of other bytes inwards, and 0.259 of input and 0.176 of other bytes outwards.
+
+A tenth of `tidewater-100` did not end, and was stopped after 14 minutes of a core. Its upload takes about a week. With 62 hours of that
+left, 637 of 800 mappers were committed, 2,732 tasks had been made again, and the running reducers had fallen from 384 to 18. From
+there on 94% of the time went into searches for a worker, in `placement::choose`.
+
+## Why real notaries send input twice
+A reply sends 12 KiB unasked, and then waits a round trip for its reader's credit. Meanwhile the notary begins other replies. So many
+have begun, and the younger ones then stand still behind the older. Their readers take that for a notary that has stopped, and ask the
+second one. Two transfers that have both begun run on until one ends, and both notaries serve in the same order.
+
+A real `commons` of 40 workers and 0.6 Gbases behind 12 Mbit/s sent the input 1.39 times, of which tasks that were made again explain 0.14.
+In a hostile run of that size, one notary was sending to ten readers at once. The simulator has no credit, and sends to one. An experiment
+gave it credit, with a round trip of 0.2 s, and tried two changes to the fetch plan:
+
+- **Queued:** a notary's reply that has sent no more than its first credit counts as queued.
+- **Behind:** of two notaries that send one piece, the one that is behind is cancelled.
+
+| Credit | Changes | Calm, seed 1: s | Input sent | Hostile, seed 11: s | Input sent |
+|---|---|---|---|---|---|
+| Not modelled | | 360 | 1.00 | 508 | 2.30 |
+| The first 12 KiB | | 407 | 1.29 | 751 | 3.76 |
+| The first 12 KiB | Queued | 360 | 1.01 | 513 | 2.31 |
+| Also 32 KiB at a time, 5% of it 0.6 s late | | 446 | 1.45 | 911 | 4.34 |
+| The same | Queued | 429 | 1.36 | 935 | 4.07 |
+| The same | Queued, behind | 373 | 1.01 | 644 | 2.60 |
+
+The real link lost 5.2% of its inward packets. The window and the delay are guesses, so the match with 1.45 is partly luck. The real figure
+also counts pieces that passed through notaries. The first credit moves a tenth of `tidewater-1g` by only 1%, since its parts are large.
+Neither the model nor the changes are in the code, and the changes have not run on real processes.

@@ -1,5 +1,46 @@
 # The simulator's own time
 
-A tenth of `tidewater-1g` is 29 hours of simulated time in steps of half a second, and the scheduler reviewed the whole grid at each of them.
-That was 94% of a run. The first user's profiles now review every 12.5 s, the window over which rates are measured. Events are still
-answered within a step. `--resolution 500 0 400` gives the `profile` example the real leader's pace.
+A tenth of `tidewater-1g` is 29 hours of simulated time, in steps of half a second. It took 16 minutes of a core, and 94% of that was
+the scheduler's review of the whole grid, at every step. All times here are CPU seconds of the dev profile, one run each, on a machine
+that other work kept full. Differences of a tenth are within its noise.
+
+| Change | Seed 2, s | Seed 3, s | Decisions |
+|---|---|---|---|
+| Version 0.8.0 | 964 | | |
+| A review every 12.5 s | 93 | 85 | Differ |
+| And runners and accounts looked up by hash, with a count of those over their account's limit | | 77 | The same |
+| And reports compared by the word, with one build for all simulated runners | | 92 | The same |
+
+"The same" means that the whole output, with its timeline, is equal for a seed. That was also checked against 0.8.0 on `commons`, `homes` and `tenth`.
+The last two rows show no gain beyond the noise. Nor does `tenth` at the real pace, which went from 95 to 88 s with both, side by side.
+They stay because of what they took out of the profiles: reports' bits were a sixth of the samples of a full-size shuffle.
+
+## Fewer reviews
+The first user's profiles review once in each window over which rates are measured. Events are still answered within a step. The
+scheduler needed no change: the simulator tells it that each review took a quarter of that time, as an overloaded leader would.
+The scheduler's invariants are checked as much less often. The other profiles keep the real pace.
+
+| Seed 2 | Every 0.5 s | Every 12.5 s |
+|---|---|---|
+| The wait, s | 104,419 | 104,336 |
+| Input sent, times | 1.61 | 1.65 |
+| Tasks made again | 10,791 | 10,932 |
+| Runs on notaries | 4,922 | 5,138 |
+| The longest wait for a proof, s | 990 | 1,999 |
+
+Only one seed was run both ways. The first four figures differ by about as much as seeds do. A rule that turns on a few seconds
+needs the real pace, which the `profile` example has with `--resolution 500 0 400`.
+
+## A wrong guess
+Over half of the samples were in B-trees, so we expected most of the gain from hashing. It was a tenth at most.
+Looking at a runner seems to cost mostly the wait for memory, however it is found. No real leader was timed.
+
+The two maps are exempt from the rule against `HashMap`, since nothing goes through them. Their seeds are random, because workers
+choose their own keys.
+
+## What is left
+- A full-size `tidewater-1g` is still slow. It has 16 million pieces, and the real fetch plan handles each: 300 mappers' pieces take about
+  two minutes. After half an hour it had 3,415 of its 4,151 mappers, in 3 GB. No function stands out there.
+- `tidewater` keeps the real pace, and was not timed again.
+- While a large upload goes on and workers are replaced, the review seems to visit the whole fleet, although nearly all of it is idle.
+  Each timing moves the fleet's medians, which changes every idle worker's figures, and a worker that has changed is reviewed again.
