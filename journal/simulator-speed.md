@@ -40,7 +40,7 @@ choose their own keys.
 
 ## What is left
 - A full-size `tidewater-1g` is still slow. It has 16 million pieces, and the real fetch plan handles each: 300 mappers' pieces take about
-  two minutes. After half an hour it had 3,415 of its 4,151 mappers, in 3 GB. No function stands out there.
+  two minutes. After 23 minutes it had 3,415 of its 4,151 mappers, in 3 GB. No function stands out there.
 - `tidewater` keeps the real pace, and was not timed again.
 - While a large upload goes on and workers are replaced, the review seems to visit the whole fleet, although nearly all of it is idle.
   Each timing moves the fleet's medians, which changes every idle worker's figures, and a worker that has changed is reviewed again.
