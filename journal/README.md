@@ -89,6 +89,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [deletion](deletion.md) | Deleting results, expiring them by age, and quotas, with a ledger that stays bounded. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
+| [slow-notaries](slow-notaries.md) | A notary that is far slower than the others. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
 | [notary-runs-without-room](notary-runs-without-room.md) | Asking a notary for less when it has no room to run a task. |

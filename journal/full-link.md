@@ -1,6 +1,6 @@
 # Uploads that fill the link
 
-- **Problem.** Parts of full size used 38% of a site's link. The first user's upload would take 15 hours, where the link needs 5.6.
+- **Problem.** Parts of full size used 38% of a site's link. The first user's upload would take 16 hours in the simulator, where the link needs 5.6.
 - **Decision.** A site's notaries borrow the shares that the others leave ([`lending`](../crates/infra/limits/src/lending.rs)). The client's window widens until parts queue ([`upload_window`](../crates/core/fetch/src/upload_window.rs)), and a part goes to the owner that has fewer under way.
 - **Result.** 86% of the link over a 48 s upload, where headers allow 96%. By the kernel's count the link is full from the tenth second to the end.
 - **Status.** Current. Borrowing begins once format 8 is active.
@@ -19,6 +19,7 @@ The start is a release build, and the changes a development build. The link is s
 | The client's changes alone | 10 | 85 | 49% |
 | Borrowing alone | 10 | 48 | 86% |
 | Both | 10 | 48 | 86% |
+| The start | 3 | 54 | 77% |
 | Both | 3 | 48 | 87% |
 | Both | 48 | 51 | 81% |
 
@@ -27,6 +28,18 @@ What is missing of 96% is the time to cut the first parts and to save the last, 
 **At this rate the window adds nothing to borrowing.** It is for faster links, where a part spends longer on a notary's core than on the link, and for notaries with links of their own.
 In the simulator's model of it, with a second for each save, 3 or 48 notaries fill over 90% of 100 Mbit/s and of 1 Gbit/s, and 48 fill over 90% of 10 Gbit/s.
 The window is at most 256 MiB for each notary, and 2 GiB in all, so three notaries cannot fill 10 Gbit/s.
+
+**On notaries with links of their own and small parts, it seems to cost a little:** see [the calm job here](slow-notaries.md#measurements).
+
+## Other transfers
+One run each, on the same machine.
+
+| | The start | Now |
+|---|---|---|
+| Importing 428 MB through 16 notaries that share 100 Mbit/s | 96% of the link | 97% |
+| Fetching that job's 14 MB | 10.6 s | 1.3 s, which is 90% |
+| `commons --legs calm --workers 20 --bases 600M`: the upload, and the job. The cores were often full | 34 s and 99 s | 29 s and 90 s |
+| The upload of a tenth of the simulated `tidewater-1g` | 16 hours | 6.1 |
 
 ## Sharing the link
 | Option | Why not, or why |

@@ -47,6 +47,7 @@ mod incoming;
 mod inventory;
 mod kept_marks;
 mod key;
+mod laggards;
 mod listing;
 mod long_writes;
 mod multipart;

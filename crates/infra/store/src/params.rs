@@ -22,6 +22,10 @@ pub(crate) const FIND_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const LISTING_HEARTBEAT: Duration = Duration::from_secs(1);
 /// A busy notary always has some last copies under way. One that takes longer than this counts as missing.
 pub(crate) const TRAILING_LATE_AFTER: Duration = Duration::from_millis(500);
+/// No write lags before this, since a notary that has frozen is not yet silent.
+pub(crate) const LAG_MIN: Duration = SUSPECT_AFTER.checked_add(PING_EVERY.checked_mul(2).unwrap()).unwrap();
+/// A complaint that a notary lags is repeated at each ping, and its slow line may lose a few.
+pub(crate) const COMPLAINT_LASTS: Duration = SUSPECT_AFTER.checked_mul(3).unwrap();
 
 // Repair.
 

@@ -35,12 +35,13 @@ use crate::{
     arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
+    laggards::{LagAnswer, WriteTimes},
     params::{PING_EVERY, REDIAL_AFTER, SUSPECT_AFTER},
     presence::Presence,
     surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, RECEIVING, REVISION,
-        SENDING, WITNESS, WRITTEN_OFF, revision,
+        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, LAG, OBJECTS, PING, Ping, Pong, RECEIVING,
+        REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -61,6 +62,7 @@ pub(crate) struct PeerStore {
     pub sending: Sending,
     /// Its writes to us.
     pub receiving: Sending,
+    pub write_times: WriteTimes,
     peer: Peer,
     /// It is replaced when its connections are found dead.
     clients: watch::Sender<Client>,
@@ -85,6 +87,7 @@ impl PeerStore {
         Self {
             sending: Sending::default(),
             receiving: Sending::default(),
+            write_times: WriteTimes::default(),
             peer,
             clients: watch::Sender::new(client),
             redialling: Mutex::default(),
@@ -120,7 +123,9 @@ impl PeerStore {
     pub async fn put(self: &Arc<Self>, key: Key, piece: &Piece) -> Result<(), Error> {
         let _write = self.sending.begin(key);
         for _ in 0..SENDINGS_MAX {
+            let timed = self.write_times.begin(piece.name().bytes);
             if self.send_object(key, Object::from_piece(piece)).await? {
+                timed.finish();
                 return Ok(());
             }
         }
@@ -265,6 +270,11 @@ impl PeerStore {
     /// It waits for no turn, so that our own queue cannot make the notary look dead.
     pub async fn ping(&self, ping: Ping) -> Result<Pong, Error> {
         Ok(self.client().call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
+    }
+
+    /// Says whether its writes [lag](crate::laggards). Like a ping, this waits for no turn.
+    pub async fn tell_of_lag(&self, lags: bool) -> Result<LagAnswer, Error> {
+        Ok(self.client().call(&self.peer, LAG, &lags, PONG_BYTES_MAX).await?)
     }
 
     /// Has later requests dial afresh. Whatever swallowed a ping may have dropped the other kept connections too.

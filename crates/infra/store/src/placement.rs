@@ -50,6 +50,11 @@ impl Location {
         self.peer().is_some_and(PeerStore::is_silent)
     }
 
+    /// Whether new objects should go elsewhere, since it is silent or [lags](crate::laggards).
+    pub fn is_absent(&self) -> bool {
+        self.peer().is_some_and(|peer| peer.is_silent() || peer.presence.is_slow())
+    }
+
     /// How often it has restarted, as far as we have heard. Each time, its disk may have been swapped.
     pub fn restarts(&self) -> u64 {
         self.peer().map_or(0, |peer| peer.presence.restarts())

@@ -18,6 +18,7 @@ use std::{
 };
 
 use assay_liveness::{FailureDetector, HEARTBEATS_MISSED_MAX, Liveness};
+use futures::FutureExt;
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
@@ -45,6 +46,10 @@ pub(crate) struct Presence {
     pub is_undialled: AtomicBool,
     is_written_off_by_another: AtomicBool,
     silent_since: watch::Sender<Option<Instant>>,
+    /// Whether it has withdrawn on our complaint that it [lags](crate::laggards).
+    is_slow: watch::Sender<bool>,
+    /// When it last complained that we lag, unless it has taken that back.
+    pub complained_at: Mutex<Option<Instant>>,
     /// How long its disk takes to sync, if it answered the last ping.
     disk_delay: Mutex<Option<Duration>>,
     /// What it last said of its share.
@@ -74,6 +79,8 @@ impl Presence {
             is_undialled: AtomicBool::new(false),
             is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
+            is_slow: watch::Sender::new(false),
+            complained_at: Mutex::default(),
             disk_delay: Mutex::default(),
             share: Mutex::default(),
             // This process may have crashed before it could report a missed write, so one is assumed.
@@ -152,6 +159,23 @@ impl Presence {
 
     pub async fn until_silent(&self) {
         self.silent_since.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    pub fn is_slow(&self) -> bool {
+        *self.is_slow.borrow()
+    }
+
+    pub fn set_slow(&self, is_slow: bool) {
+        self.is_slow.send_if_modified(|was_slow| std::mem::replace(was_slow, is_slow) != is_slow);
+    }
+
+    /// Waits until another notary had better be asked as well.
+    pub async fn until_silent_or_slow(&self) {
+        let mut is_slow = self.is_slow.subscribe();
+        tokio::select! {
+            () = self.until_silent() => {}
+            () = is_slow.wait_for(|&is_slow| is_slow).map(drop) => {}
+        }
     }
 
     pub fn is_written_off(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Getting answers from enough notaries, without waiting for the slowest.
 //!
-//! One more notary is asked for each that fails or falls silent. One more is also asked when all are slow, but only within
+//! One more notary is asked for each that fails, falls silent or [lags](crate::laggards). One more is also asked when all are slow, but only within
 //! the [`RetryBudget`], since an overloaded store is slow everywhere. No request is cancelled for being slow.
 
 use std::{sync::Mutex, time::Duration};
@@ -40,7 +40,7 @@ pub(crate) struct QuorumRequest<'a, T, R> {
 
 enum Step<T> {
     Ended(Result<T, Error>),
-    /// The notary has fallen silent, and this is the rest of its request.
+    /// The notary has fallen silent or lags, and this is the rest of its request.
     Silent(BoxFuture<'static, Result<T, Error>>),
 }
 
@@ -139,7 +139,7 @@ where
 
     fn prefer(&mut self, site: usize) {
         if self.keeps_to_sites
-            && let Some(at) = self.untried.iter().position(|it| it.site() == site && !it.is_silent())
+            && let Some(at) = self.untried.iter().position(|it| it.site() == site && !it.is_absent())
         {
             self.untried[..=at].rotate_right(1);
         }
@@ -156,7 +156,7 @@ where
             let Some(peer) = location.peer() else { return Step::Ended(request.await) };
             tokio::select! {
                 outcome = &mut request => Step::Ended(outcome),
-                () = peer.presence.until_silent() => Step::Silent(request),
+                () = peer.presence.until_silent_or_slow() => Step::Silent(request),
             }
         };
         self.running.push(step.map(move |step| (site, step)).boxed());

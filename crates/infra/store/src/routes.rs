@@ -14,6 +14,7 @@
 //! | `POST /store/witness` | Like `HEAD`, but refused if this notary may be about to give that copy up. |
 //! | `POST /store/departures` | A number that changes whenever it gives up a copy of one of some jobs. |
 //! | `POST /store/failed-reads` | From format 7, how often its disk has [failed to read](crate::failed_reads) each of some jobs. |
+//! | `POST /store/lag` | Whether this notary has withdrawn, now that the caller has said whether it [lags](crate::laggards). |
 //! | `POST /store/ping` | A [`Pong`]. |
 //! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
 //! | `POST /store/reaches-bucket` | With a bucket, whether that [answers this notary promptly](crate::bucket_probe). |
@@ -41,11 +42,12 @@ use crate::{
     Error, Excerpt, Key, Store, Withdrawal,
     body::{IncomingObject, length},
     holdings::{self, HoldingsQuery},
+    laggards::LagAnswer,
     peer::PeerStore,
     surplus::WitnessQuery,
     wire::{
-        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, OBJECTS, OLD_SETTINGS, PING, Ping, PingKind,
-        Pong, RECEIVING, REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
+        DEPARTURES, FAILED_READS, FINALIZED, HOLDINGS, JOBS, LAG, OBJECTS, OLD_SETTINGS, PING, Ping,
+        PingKind, Pong, RECEIVING, REVISION, SENDING, WITNESS, WRITTEN_OFF, revision,
     },
 };
 
@@ -62,6 +64,7 @@ impl Store {
             .route(WITNESS, post(witness))
             .route(DEPARTURES, post(departures))
             .route(FAILED_READS, post(failed_reads))
+            .route(LAG, post(lag))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
             .with_state(self.clone());
@@ -193,6 +196,14 @@ async fn failed_reads(
     Postcard(jobs): Postcard<Vec<JobId>>,
 ) -> Result<Postcard<Vec<Option<u64>>>, Error> {
     store.own_failed_reads(&jobs).await.map(Postcard)
+}
+
+async fn lag(
+    State(store): State<Arc<Store>>,
+    caller: Caller,
+    Postcard(lags): Postcard<bool>,
+) -> Result<Postcard<LagAnswer>, Error> {
+    Ok(Postcard(store.hear_of_lag(store.peer(caller.id)?, lags)))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

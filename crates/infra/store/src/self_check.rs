@@ -58,6 +58,11 @@ pub enum Withdrawal {
         "withdrawn, because the grid is of another incarnation: stop this host, and run `assay restore --whole-grid --incarnation {0}`, with its file if it has one"
     )]
     OtherIncarnation(Incarnation),
+    /// It would hold up whatever it took part in. The other notaries still read its copies, and it goes on fetching its share.
+    #[error(
+        "withdrawn, because it takes in copies far more slowly than the other notaries: check its line and its disk"
+    )]
+    Slow,
 }
 
 /// What the probes of our own disk have shown.
@@ -276,6 +281,7 @@ impl Store {
             let left_out = self.other_incarnation.lock().unwrap().clone();
             let withdrawal =
                 self.disk_fault().map(Withdrawal::Disk).or(left_out).or(cut_off).or(split).or(no_bucket);
+            let withdrawal = withdrawal.or_else(|| self.slowness());
             self.withdrawal.send_if_modified(|present| {
                 if *present == withdrawal || *present == Some(Withdrawal::StoreLeft) {
                     return false;

@@ -96,7 +96,7 @@ impl Crossings {
             let mut sending = pin!(location.put(key, &piece));
             tokio::select! {
                 sent = &mut sending => return sent.inspect(|()| *holder = Some(peer.id())),
-                () = peer.presence.until_silent() => drop(holder),
+                () = peer.presence.until_silent_or_slow() => drop(holder),
             }
             sending.await
         }

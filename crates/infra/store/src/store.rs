@@ -201,6 +201,7 @@ impl Store {
     pub async fn maintain(&self, ledger: &dyn LedgerQueries) {
         tokio::join!(
             self.keep_watching(),
+            self.keep_finding_laggards(),
             self.keep_probing_bucket(),
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
@@ -266,12 +267,12 @@ impl Store {
         let mut locations = self.writable(key.name);
         // Notaries that miss this write are told so when this function ends. If they were told at once, they could
         // look for the object before any copy of it exists, find nothing, and report their share complete.
-        let silent_owners = locations.iter().take(self.copies(key.kind)).filter(|owner| owner.is_silent());
-        let missed = Arc::new(Mutex::new(Vec::from_iter(silent_owners.cloned().map(UnfinishedCopy::on))));
-        locations.sort_by_key(Location::is_silent);
+        let absent_owners = locations.iter().take(self.copies(key.kind)).filter(|owner| owner.is_absent());
+        let missed = Arc::new(Mutex::new(Vec::from_iter(absent_owners.cloned().map(UnfinishedCopy::on))));
+        locations.sort_by_key(|location| (location.is_silent(), location.is_absent()));
         // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
         // died.
-        let (answering, quorum) = (locations.iter().filter(|it| !it.is_silent()).count(), self.quorum());
+        let (answering, quorum) = (locations.iter().filter(|it| !it.is_absent()).count(), self.quorum());
         spread_over_sites(&mut locations[..answering], Location::site);
         let crossings = Crossings::default();
         let write = |location: Location| {
@@ -483,6 +484,7 @@ impl Store {
             Location::Local(volume) if volume.is_corrupt(key) => 2,
             Location::Local(_) => 0,
             Location::Remote(peer) if peer.is_silent() => 3,
+            Location::Remote(peer) if peer.presence.is_slow() => 2,
             Location::Remote(_) => 1,
         });
         locations

@@ -26,6 +26,8 @@ pub(crate) const DEPARTURES: &str = "/store/departures";
 
 pub(crate) const FAILED_READS: &str = "/store/failed-reads";
 
+pub(crate) const LAG: &str = "/store/lag";
+
 pub(crate) const PING: &str = "/store/ping";
 
 /// The header with the revision of its sender's settings.

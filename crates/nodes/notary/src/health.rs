@@ -1,6 +1,6 @@
 //! Whether a notary is ready, and whether it should take work at all.
 //!
-//! A notary whose disk has failed, or that is cut off from the others or from their bucket, *withdraws*: it ends its session, so that its work
+//! A notary whose disk has failed, that is far slower than the others, or that is cut off from the others or from their bucket, *withdraws*: it ends its session, so that its work
 //! goes to other notaries.
 
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed, time::Duration};

@@ -11,6 +11,7 @@ mod full;
 mod health;
 mod histories;
 mod input;
+mod laggards;
 mod many;
 mod routes;
 mod sites;

@@ -39,6 +39,7 @@ pub async fn refuse_reads(State(store): State<Arc<Store>>, request: Request, nex
                 why,
                 Withdrawal::Disk(_)
                     | Withdrawal::BucketCutOff
+                    | Withdrawal::Slow
                     | Withdrawal::StoreLeft
                     | Withdrawal::OtherIncarnation(_)
             )

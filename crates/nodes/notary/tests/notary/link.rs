@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 use crate::{
-    grid::{Grid, new_key, parts},
+    grid::{Grid, TIMEOUT, new_key, parts},
     seals::finish,
 };
 
@@ -39,6 +39,21 @@ async fn an_upload_and_its_copy_keep_within_the_link_of_whichever_notary_has_a_l
         let least = Duration::from_millis([1800, 900][limited]);
         assert!(began.elapsed() >= least, "{:?} with a limit on notary {limited}", began.elapsed());
     }
+}
+
+/// The first notary is the lender, and takes the site's link for twice its own limit.
+#[tokio::test]
+async fn a_notary_borrows_what_its_site_leaves_and_no_more() {
+    let mut grid = Grid::plan(2).await;
+    let site = Vec::from_iter(grid.configs.iter().map(|config| config.key.id()));
+    for (at, mbit) in [100.0, 1.0].into_iter().enumerate() {
+        let config = &mut grid.configs[at];
+        (config.link_mbit, config.sites, config.first_format) = (Some(mbit), vec![site.clone()], Some(8));
+        grid.start_notary(at).await.unwrap();
+    }
+    let (part, began) = (&parts(1, 30_000_000)[0], Instant::now());
+    tokio::time::timeout(TIMEOUT, grid.upload(1, part)).await.expect("its own share needs 240 s").unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(800), "{:?}", began.elapsed());
 }
 
 /// The notaries take turns at sealing, so the last task's inputs are held partly by the one that does not run it.

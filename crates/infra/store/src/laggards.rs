@@ -1,0 +1,167 @@
+//! Finding a notary that is far slower than the others, so that it costs no more than a dead one.
+//!
+//! Each notary times its writes to the others. One that takes many times as long as like writes have taken meanwhile *lags*, and its
+//! writer complains to the receiver. A notary [withdraws](Withdrawal::Slow) while two complain of it. They then write to it last, as
+//! to a silent one. Its copies still count, and are still read. If all are slow, none lags. `journal/slow-notaries.md` has the
+//! measurements.
+
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+
+use assay_commitment::NodeId;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Store, Withdrawal,
+    params::{COMPLAINT_LASTS, LAG_MIN, PING_EVERY, SUSPECT_AFTER, WRITE_OFF_AFTER},
+    peer::{OWN_SITE, PeerStore},
+};
+
+/// A write lags when it has taken this many times as long as the others'.
+const LAG_FACTOR: u32 = 4;
+/// With one, the fault could be the writer's, or in the path between the two.
+const COMPLAINANTS_MIN: usize = 2;
+
+/// The times of this notary's writes to one other.
+#[derive(Default)]
+pub(crate) struct WriteTimes(Mutex<Times>);
+
+#[derive(Default)]
+struct Times {
+    /// When each that is under way began, and its size, by its number.
+    running: BTreeMap<u64, (Instant, u64)>,
+    next_number: u64,
+    /// By the logarithm of their size: when the last one ended, and a moving average of their seconds a byte.
+    finished: BTreeMap<u32, (Instant, f64)>,
+    /// Silence is no slowness, so no write is timed from before this.
+    last_silent: Option<Instant>,
+}
+
+/// A write that is being timed, until this is dropped.
+pub(crate) struct TimedWrite<'a>(&'a WriteTimes, u64);
+
+/// What a notary answers when it is told whether it lags.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LagAnswer {
+    has_withdrawn: bool,
+    is_caught_up: bool,
+}
+
+/// What this notary holds against another that has withdrawn.
+#[derive(Clone, Copy)]
+struct Absence {
+    since: Instant,
+    least: Duration,
+}
+
+impl WriteTimes {
+    pub fn begin(&self, bytes: u64) -> TimedWrite<'_> {
+        let times = &mut *self.0.lock().unwrap();
+        times.next_number += 1;
+        times.running.insert(times.next_number, (Instant::now(), bytes.max(1)));
+        TimedWrite(self, times.next_number)
+    }
+
+    /// The oldest write that is under way.
+    fn oldest(&self, is_silent: bool) -> Option<(Instant, u64)> {
+        let times = &mut *self.0.lock().unwrap();
+        if is_silent {
+            times.last_silent = Some(Instant::now());
+        }
+        let &(began, bytes) = times.running.values().next()?;
+        Some((began.max(times.last_silent.unwrap_or(began)), bytes))
+    }
+
+    /// How long so many bytes would take, if a write of at least a quarter of that has ended since `since`.
+    fn expected(&self, bytes: u64, since: Instant) -> Option<Duration> {
+        let times = self.0.lock().unwrap();
+        let mut like = times.finished.range(bytes.ilog2().saturating_sub(1)..);
+        let (&size, &(_, pace)) = like.find(|(_, (ended, _))| *ended > since)?;
+        Some(Duration::from_secs_f64(pace * bytes.max(1 << size) as f64))
+    }
+}
+
+impl TimedWrite<'_> {
+    pub fn finish(self) {
+        let times = &mut *self.0.0.lock().unwrap();
+        let (began, bytes) = times.running[&self.1];
+        let pace = began.elapsed().as_secs_f64() / bytes as f64;
+        let average = times.finished.get(&bytes.ilog2()).map_or(pace, |(_, before)| pace.midpoint(*before));
+        times.finished.insert(bytes.ilog2(), (Instant::now(), average));
+    }
+}
+
+impl Drop for TimedWrite<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().unwrap().running.remove(&self.1);
+    }
+}
+
+impl Store {
+    /// It never returns.
+    pub(crate) async fn keep_finding_laggards(&self) {
+        let mut absences = vec![None; self.peers.len()];
+        loop {
+            sleep(PING_EVERY).await;
+            join_all(self.peers.iter().zip(&mut absences).map(|(peer, absence)| self.judge(peer, absence)))
+                .await;
+        }
+    }
+
+    /// Tells `peer` whether it lags, if it does or did.
+    async fn judge(&self, peer: &PeerStore, absence: &mut Option<Absence>) {
+        let lag = self.lag_of(peer);
+        // One that never seems to catch up is tried again all the same.
+        let is_held = absence.is_some_and(|it| it.since.elapsed() < WRITE_OFF_AFTER);
+        let complains = (lag.is_some() || is_held) && self.can_do_without(Some(peer.id()));
+        if complains || absence.is_some() {
+            let Ok(Ok(answer)) = timeout(SUSPECT_AFTER, peer.tell_of_lag(complains)).await else {
+                if !is_held {
+                    *absence = None;
+                }
+                return peer.presence.set_slow(absence.is_some() && complains);
+            };
+            let has_recovered =
+                absence.is_some_and(|it| answer.is_caught_up && it.since.elapsed() > it.least);
+            let new = lag.map(|lag| Absence { since: Instant::now(), least: 2 * lag });
+            let stays = complains && answer.has_withdrawn && !has_recovered;
+            *absence = absence.filter(|_| is_held).or(new).filter(|_| stays);
+        }
+        peer.presence.set_slow(absence.is_some());
+    }
+
+    /// How long the oldest write to `peer` has taken, if that lags. Copies within the site are not compared with those that leave it.
+    fn lag_of(&self, peer: &PeerStore) -> Option<Duration> {
+        let (began, bytes) =
+            peer.write_times.oldest(peer.is_silent()).filter(|it| it.0.elapsed() > LAG_MIN)?;
+        let others = self.peers.iter().filter(|other| other.id() != peer.id());
+        let like = others.filter(|other| (other.site == OWN_SITE) == (peer.site == OWN_SITE));
+        let mut expected = Vec::from_iter(like.filter_map(|other| other.write_times.expected(bytes, began)));
+        expected.sort();
+        let typical = *expected.get(expected.len() / 2)?;
+        Some(began.elapsed()).filter(|&took| took > LAG_FACTOR * typical)
+    }
+
+    /// Whether most notaries, and enough for a save, are at work besides this peer, or else besides this notary.
+    fn can_do_without(&self, peer: Option<NodeId>) -> bool {
+        let others =
+            self.peers.iter().filter(|it| Some(it.id()) != peer && !self.draining.contains(&it.id()));
+        let at_work = others.filter(|it| !it.is_silent() && !it.presence.is_slow()).count();
+        let is_here = peer.is_some() && !self.draining.contains(&self.me);
+        at_work + usize::from(is_here) >= self.quorum().max(self.peers.len().div_ceil(2) + 1)
+    }
+
+    /// Notes whether `peer` says that this notary lags.
+    pub(crate) fn hear_of_lag(&self, peer: &PeerStore, complains: bool) -> LagAnswer {
+        *peer.presence.complained_at.lock().unwrap() = complains.then(Instant::now);
+        LagAnswer { has_withdrawn: self.slowness().is_some(), is_caught_up: self.health().is_caught_up() }
+    }
+
+    /// The reason to withdraw, if enough others complain of this notary, and can do without it.
+    pub(crate) fn slowness(&self) -> Option<Withdrawal> {
+        let complaints = self.peers.iter().filter_map(|peer| *peer.presence.complained_at.lock().unwrap());
+        let standing = complaints.filter(|at| at.elapsed() < COMPLAINT_LASTS).count();
+        (standing >= COMPLAINANTS_MIN && self.can_do_without(None)).then_some(Withdrawal::Slow)
+    }
+}

@@ -1,0 +1,61 @@
+//! A notary that answers its pings, and takes far longer over writes than the others.
+
+use std::time::Duration;
+
+use assay_store::{Kind, Withdrawal};
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, JOB, piece, until};
+
+const PART_BYTES: usize = 100_000;
+
+fn maintained(notaries: u8) -> Cluster {
+    let mut cluster = Cluster::of(notaries);
+    for at in 0..notaries.into() {
+        cluster.maintain(at);
+        tokio::spawn(cluster.node(at).clone().run_self_checks(&cluster.dir(at)).unwrap());
+    }
+    cluster
+}
+
+/// The first two notaries each keep saving a piece that all three are to have.
+async fn keep_writing(cluster: &Cluster) {
+    for seed in 0.. {
+        for at in 0..2 {
+            cluster.node(at).save(JOB, Kind::Result, &piece(2 * seed + at as u64, 20_000)).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_laggard_withdraws_and_returns_when_it_is_needed() {
+    let mut cluster = maintained(3);
+    cluster.hold_writes(2);
+    tokio::select! {
+        () = keep_writing(&cluster) => {}
+        () = until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)) => {}
+    }
+    let parts = Vec::from_iter((0..8).map(|seed| piece(seed, PART_BYTES)));
+    for saved in join_all(parts.iter().map(|part| cluster.node(0).save(JOB, Kind::Input, part))).await {
+        saved.unwrap();
+    }
+    for part in parts {
+        assert!(cluster.holders(Kind::Input.key(JOB, part.name().hash)).starts_with(&[0, 1]));
+    }
+    cluster.thaw(2);
+    cluster.stop(1);
+    until(|| cluster.node(2).withdrawal().is_none()).await;
+}
+
+#[tokio::test]
+async fn if_all_are_slow_none_withdraws() {
+    let cluster = maintained(3);
+    (0..3).for_each(|at| cluster.hold_writes(at));
+    let (cluster, part) = (&cluster, &piece(1, 20_000));
+    tokio::select! {
+        _ = join_all((0..3).map(|at| cluster.node(at).save(JOB, Kind::Result, part))) => panic!("no write is answered"),
+        () = tokio::time::sleep(Duration::from_secs(8)) => {}
+    }
+    assert!((0..3).all(|at| cluster.node(at).withdrawal() != Some(Withdrawal::Slow)));
+}

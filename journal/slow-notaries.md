@@ -1,0 +1,49 @@
+# A slow notary withdraws
+
+- **Problem.** One of eight notaries at a tenth of its line made a job 4.5 times as long, and a dead one 1.1 times. Three eighths of all saves waited for its copy, and it kept its part of the reads and seals.
+- **Decision.** Notaries compare the times of their writes to each other ([`laggards`](../crates/infra/store/src/laggards.rs)). One of which two complain [withdraws](withdrawal.md), so clients, workers and the scheduler see a death, which they already handle. The other notaries write to it last, and still read and count its copies.
+- **Result.** 1.2 times as long, with a third or a tenth of its line.
+- **Status.** Current. It does not notice a slow processor, or a line that is slow only outwards.
+
+## Measurements
+Eight notaries with a line of 8 Mbit/s each, 16 workers on 100/20, and 400 Mbases of natural reads. `tc` slows both directions of one notary's port, with 200 ms of buffer. Every job gave the reference's root.
+One run each, on five shared cores of a busy machine, where the lines were the limit. The start is a release build. The other column is a development build, and has [the new window](full-link.md) too.
+
+| Seconds for the job (and its upload) | The start | Now |
+|---|---|---|
+| Calm | 72 (51), 72 (49) | 77 (56), 76 (58) |
+| One is killed in the upload's first seconds | 82 (61) | 81 (56) |
+| It slows to a third | 171 (128) | 93 (67) |
+| It slows to a tenth | 322 (242) | 94 (67) |
+| The same, 30 s into the upload | | 102 (82) |
+| The same, 5 s after the upload | | 73 (51) |
+
+Only the slowed notary ever withdrew. It did so 22 to 32 s after a fault in the upload, which is most of what the fault still costs, and 6 s after the last one. During an upload every copy waits in a queue, so four times the usual time is long.
+
+**The calm job has become 5% slower.** We suspect the new window, which keeps fewer small parts in flight than the old one did, so that a notary with a line of its own is sometimes idle. That was not tested by itself.
+
+Not measured: a slow disk, and the slowest saves and seals.
+
+## Options
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| The client, the store, the workers and the scheduler each get a rule for slowness | Four mechanisms, and the workers' word cannot be trusted. |
+| A save sends one more copy whenever one is late | On a full link every copy is late. It helps no read and no seal. |
+| A notary judges its own rates | It cannot tell a slow line from little work. |
+| **Writers compare, and the laggard withdraws** | Writes go from every notary to every other in most of a job, and take in both the line and the disk. |
+
+## Not withdrawing by mistake
+- A write is compared only with writes of like size that other notaries have finished meanwhile. If the writer is slow, or all are, nothing lags.
+- Copies within a site are not compared with those that leave it. So a second site is never given up for being far away.
+- No write lags before 4.5 s, and the time in which a notary was silent does not count. A pause is left to the failure detector.
+- It takes two writers, and a majority that is at work without the laggard. When that is gone, the laggard returns.
+- What makes an object saved has not changed: the same number of synced copies, at two sites. Where the laggard is the only other site that answers, a save waits for it.
+
+It returns once it has caught up with what it missed, which a line that is still slow does not do while the writes go on. After ten minutes it is tried again in any case.
+
+## Left to do
+- A slow processor. The client sends such a notary fewer parts, since it prefers the owner with fewer under way, but its seals are still late only if it is silent.
+- A fault in a phase without writes shows only when the first tables are saved.
+- Notaries whose store is a bucket do not write to each other.
