@@ -126,10 +126,12 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
     let [read, written] = [input_bytes, kept_bytes].map(|bytes| {
         bytes(state, job, task.stage).saturating_mul(size_factor(state, job, task)).min(u64::MAX >> 24)
     });
-    // A mapper's output is there twice while its pieces are put in order. The first guess of its size has room for that.
-    let is_reordered =
-        job.feeds_a_shuffle(task.stage) && state.stage(job.id, task.stage).output_bytes.get().is_some();
-    let disk = read + if is_reordered { 2 * written } else { written };
+    // A mapper is quickest with as much again as its output for scratch. The first guess of its size has room for that. Where
+    // most disks could never offer it, the mapper is tried without. The built-in one then scans its input again.
+    let has_scratch = job.feeds_a_shuffle(task.stage)
+        && state.stage(job.id, task.stage).output_bytes.get().is_some()
+        && (state.disks.workers == 0 || read + 2 * written <= state.disks.median_bytes);
+    let disk = read + if has_scratch { 2 * written } else { written };
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
         AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },

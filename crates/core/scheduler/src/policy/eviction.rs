@@ -66,8 +66,7 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
             && !other.kind.is_background(&job.pipeline, other.task)
             && needs::can_fetch(state, job, other.task, other.kind)
     };
-    // Nobody waits for an upload's early work, so it is not worth the notaries' time.
-    job.is_open() || awaits_others || runner.attempts.iter().any(|id| may_finish(&state.attempts[id]))
+    awaits_others || runner.attempts.iter().any(|id| may_finish(&state.attempts[id]))
 }
 
 /// Whether an attempt is a reducer that is still fetching, and so may be waiting for this very mapper.

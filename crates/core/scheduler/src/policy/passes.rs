@@ -6,6 +6,8 @@
 //! Each pass may take the input over the notaries' link again, so passes are few, and a shuffle that fits with ease is
 //! one pass. The last pass's bytes are deleted before the next begins, and each proves at least one reducer, so the job ends.
 
+use std::cmp::Reverse;
+
 use assay_commitment::PieceRef;
 use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
@@ -117,8 +119,8 @@ pub(crate) fn kept_for_reader_bytes(state: &State, job: &Job, mappers: u8, worke
     reducer.disk.saturating_sub(mapper.disk - mapper.uplink)
 }
 
-/// What is left of the disks that can run a mapper, beside a running task. Of a large fleet, only enough are counted to show
-/// that it has room to spare.
+/// How much all mappers together can keep: what is left of the disks beside a running task. An output is whole, so only disks
+/// count that have room for one beside its input. Of a large fleet, only enough are counted to show that it has room to spare.
 fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes: f64) -> f64 {
     let split_bytes = estimate::input_bytes(state, job, mappers);
     let reducer_bytes = estimate::cost(state, job, TaskId::new(reducers, 0), AttemptKind::Produce).disk;
@@ -129,18 +131,26 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
     let room = |worker: &RunnerState| {
         let disk_bytes = worker.disk_bytes.min(credible_bytes).saturating_sub(estimate::attached_bytes(job));
         let fitting = [readers_bytes, reducer_bytes].into_iter().find(|&bytes| bytes < disk_bytes);
-        disk_bytes.checked_sub(fitting.unwrap_or(0).max(split_bytes))
+        let room_bytes = disk_bytes.checked_sub(fitting.unwrap_or(0).max(split_bytes))?;
+        Some((disk_bytes - split_bytes, room_bytes as f64))
     };
     let workers = state.fleet.iter().filter(|it| !it.is_notary() && !it.is_over_limit);
     let workers = workers.filter(|it| !standing::sits_passes_out(state, job, it));
-    let mut total = 0.0;
-    for (counted, bytes) in (1..).zip(workers.filter(|it| it.can_run(&job.pipeline)).filter_map(room)) {
-        total += bytes as f64;
-        if counted >= PLANNED_AMONG_MIN && total >= AMPLE_ROOM_FACTOR * shuffle_bytes {
+    let (mut disks, mut total) = (Vec::new(), 0.0);
+    for (largest_output, bytes) in workers.filter(|it| it.can_run(&job.pipeline)).filter_map(room) {
+        disks.push((largest_output, bytes));
+        total += bytes;
+        if disks.len() >= PLANNED_AMONG_MIN && total >= AMPLE_ROOM_FACTOR * shuffle_bytes {
             break;
         }
     }
-    total
+    // The smaller the outputs are, the more disks take one.
+    disks.sort_unstable_by_key(|&(largest_output, _)| Reverse(largest_output));
+    let kept = disks.into_iter().scan(0.0, |room, (largest_output, bytes)| {
+        *room += bytes;
+        Some((largest_output as f64 * f64::from(job.expected_tasks(mappers))).min(*room))
+    });
+    kept.fold(0.0, f64::max)
 }
 
 /// How many reducers a pass may have, with every disk full. `None` if no pass that is worth its mappers' time fits on the

@@ -44,9 +44,15 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
     } else if eviction::is_room_to_come(state, job, attempt, on) {
         FullDisk::RoomToCome
     } else {
-        let halved = passes::halved_for(state, job, attempt);
+        // During an upload, waiting reducers may be what fills the disk. So a pass is halved only if that loses nothing.
+        let can_halve =
+            |&(mappers, _): &(u8, _)| !job.is_open() || state.stage(job.id, mappers).available == 0;
+        let halved = passes::halved_for(state, job, attempt).filter(can_halve);
         let has_passes = halved.is_some() || state.jobs[&job.id].has_passes();
-        if has_passes && passes::may_fit_later(state, job, attempt) {
+        if job.is_open() && halved.is_none() {
+            // Nobody waits for an upload's early work, so it is not worth the notaries' time.
+            FullDisk::RoomToCome
+        } else if has_passes && passes::may_fit_later(state, job, attempt) {
             FullDisk::FitsElsewhere
         } else if let Some((mappers, half)) = halved {
             super::passes::begin(state, job, mappers, half);

@@ -103,3 +103,40 @@ fn a_stream_of_later_jobs_does_not_starve_one_whose_mappers_fit_on_no_worker() {
         assert!(grid.is_right(first));
     }
 }
+
+/// Uploads 20 splits to 60 workers whose disks are so many hundredths of a mapper's input and output. Returns a minute later.
+fn mapped_early_on_disks_of(percent: u64) -> (Sim, JobId) {
+    let model = job(2e9, 20, 120);
+    let disk_bytes = (model.input_bytes + model.stages[0].forward_bytes) / 20 * percent / 100;
+    let mut grid = grid_of(60, MachineModel { disk_bytes, ..MachineModel::HOME });
+    let job = grid.open_upload(model);
+    grid.save_parts(job, 0..20);
+    grid.run_for(MINUTE);
+    (grid, job)
+}
+
+#[test]
+fn mappers_that_have_no_room_for_scratch_run_side_by_side_in_one_pass() {
+    let (grid, job) = mapped_early_on_disks_of(130);
+    let mappers = grid.activity().jobs[&job].stages[0];
+    assert_eq!((mappers.held, mappers.pass, grid.totals().full_disks), (20, None, 0));
+}
+
+#[test]
+fn a_pass_is_narrowed_during_the_upload_until_a_mapper_fits() {
+    let (mut grid, job) = mapped_early_on_disks_of(80);
+    assert_eq!(grid.activity().jobs[&job].stages[0].held, 20);
+    grid.acknowledge(job);
+    finish(&mut grid, job);
+    assert_eq!(attempts(&grid, job, 0, AttemptKind::Adjudicate).len(), 0);
+}
+
+#[test]
+fn mappers_that_fit_on_a_few_disks_only_are_narrowed_for_the_others() {
+    let mut grid = grid_of(60, MachineModel { disk_bytes: 70_000_000, ..MachineModel::HOME });
+    add(&mut grid, 6, MachineModel { disk_bytes: 140_000_000, ..MachineModel::HOME });
+    let job = grid.open_upload(job(2e9, 20, 120));
+    grid.save_parts(job, 0..20);
+    grid.run_for(MINUTE);
+    assert_eq!(grid.activity().jobs[&job].stages[0].held, 20);
+}
