@@ -76,7 +76,14 @@ fn up_to_a_hundred_terabytes_of_fastq_make_tasks_that_fit_the_volunteers_disks()
             let sizes = parts(bases / streams as u64, cutting).repeat(streams);
             plans.push((plan::finish_for_pipes(&draft, params, fleet, free, &sizes), sizes));
         }
-        let early = plan::early(&draft, params, fleet, free, plan::InputSize::Declared(bases)).unwrap();
+        let early = plan::early(
+            &draft,
+            params,
+            fleet,
+            free,
+            plan::InputSize::Declared { bases, saved_bytes: bases / 4 },
+        )
+        .unwrap();
         let [ceiling, reducers] = [0, 1].map(|stage| u64::from(early.pipeline.stage(stage).tasks));
         let pieces_max = assay_ledger::Resource::Pieces.bounds().job;
         assert!(ceiling * reducers <= pieces_max && early.split_bytes * 7 < disk_bytes);

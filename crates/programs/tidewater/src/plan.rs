@@ -60,8 +60,6 @@ const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// The most graph tasks that share a seal. They run on their reducer's worker, and one lie can have a notary run them all.
 const JOINT_GRAPH_TASKS_MAX: u32 = 1_024;
-// Beyond that each shard needs a seal of its own, which is many times slower. So only widths that a user chose may get there.
-const _: () = assert!(GRAPH_TASKS_MAX <= (PIPE_REDUCERS * JOINT_GRAPH_TASKS_MAX) as u64);
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
@@ -111,9 +109,14 @@ impl FleetSize {
         if usable > PIPE_REDUCERS.into() { 2 * PIPE_REDUCERS } else { PIPE_REDUCERS }
     }
 
-    /// How many tasks must share so many bases, for each to fit a volunteer's disk.
+    /// The most bases with which a task fits a volunteer's disk.
+    fn task_bases_max(self, disk_per_base: u64) -> u64 {
+        (self.disk_bytes.unwrap_or(DISK_BYTES_ASSUMED) / disk_per_base).max(1)
+    }
+
+    /// How many tasks must share so many bases, for each to fit.
     fn tasks_for(self, bases: u64, disk_per_base: u64) -> u64 {
-        bases.div_ceil((self.disk_bytes.unwrap_or(DISK_BYTES_ASSUMED) / disk_per_base).max(1))
+        bases.div_ceil(self.task_bases_max(disk_per_base))
     }
 }
 
@@ -284,10 +287,10 @@ pub(crate) fn set_witnesses(pipeline: &mut Pipeline, witnesses: Witnesses) {
         if is_joint { ProofMethod::JointSeal } else { ProofMethod::Seal };
 }
 
-/// A whole number of graph tasks for each reducer.
+/// A whole number of graph tasks for each reducer, and no more than share a seal. Seals of their own are many times slower.
 fn graph_width(bases: u64, reducers: u32) -> u32 {
     let wanted = (bases / GRAPH_TASK_BASES).min(GRAPH_TASKS_MAX) as u32;
-    (wanted / reducers.max(1)).max(1) * reducers
+    (wanted / reducers.max(1)).clamp(1, JOINT_GRAPH_TASKS_MAX) * reducers
 }
 
 fn bases_max(part_sizes: &[u64]) -> u64 {

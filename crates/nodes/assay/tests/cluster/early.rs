@@ -148,7 +148,7 @@ fn piped_sources_are_planned_for_their_declared_size_and_a_wrong_one_changes_no_
         assert_eq!(status.root, Some(root));
         status.stages[1].tasks
     });
-    assert!(reducers[0] == 1 && reducers[1] > 8 && reducers[2] > reducers[1], "{reducers:?}");
+    assert!(reducers[0] > 8 && reducers[1] > 8 && reducers[2] > reducers[1], "{reducers:?}");
     let piped = OpenUpload::begin(&cluster, &["--input-size", "25MB"], &halves[0].file);
     halves[0].expect_result(&cluster, piped.finish());
 }

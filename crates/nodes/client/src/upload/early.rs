@@ -108,9 +108,10 @@ impl EarlyWork<'_> {
         let uplinks = uplink_bytes_per_second as f64 * workers as f64;
         let head_start_s =
             |bases: u64| plan::head_start_s(bases / 4, notary_bytes_per_second as f64, uplinks);
-        let (is_due, size) = if let Some(bases) = self.declared_bases {
+        let declared = self.declared_bases.filter(|&bases| InputSize::is_credible(bases, self.saved.bytes()));
+        let (is_due, size) = if let Some(bases) = declared {
             let left_s = elapsed.as_secs_f64() * (bases as f64 / 4.0 / saved_bytes.max(1) as f64 - 1.0);
-            (is_complete || left_s <= head_start_s(bases), InputSize::Declared(bases))
+            (is_complete || left_s <= head_start_s(bases), InputSize::Declared { bases, saved_bytes })
         } else if is_complete && (self.sources.is_some() || pipes(self.samples) > 0) {
             (true, InputSize::of_saved(saved_bytes))
         } else if pipes(self.samples) > 0 {

@@ -306,6 +306,10 @@ fn the_most_shards_that_the_planner_gives_a_table_still_share_one_seal() {
     let pipeline = plan::draft(Params::default(), 47_000_000_000_000, fleet, Overrides::default()).pipeline;
     assert_eq!(pipeline.stage(GRAPH).tasks / pipeline.stage(plan::SHUFFLE).tasks, 800);
     assert!(pipeline.has_joint_seals(plan::SHUFFLE));
+    // A pipe's reducers are fixed long before its size is known.
+    let fixed = Overrides { reducers: Some(240), ..Overrides::default() };
+    let pipeline = plan::draft(Params::default(), 47_000_000_000_000, fleet, fixed).pipeline;
+    assert!(pipeline.has_joint_seals(plan::SHUFFLE));
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod repairs;
 mod room;
 mod shares;
 mod shuffle;
+mod sizes;
 mod sources;
 mod speculation;
 
