@@ -34,6 +34,7 @@ use std::sync::Arc;
 
 use assay_program::Catalog;
 use connect::GridCommand;
+pub(crate) use show::rough_time;
 
 /// The commands that use a grid or its results.
 #[derive(clap::Subcommand)]

@@ -24,6 +24,7 @@ mod flow;
 mod input;
 mod keys;
 mod known;
+mod link_time;
 mod measured_input;
 mod notaries;
 mod origin;

@@ -19,6 +19,8 @@ pub type InputSample = (Option<u64>, Vec<u8>);
 pub(crate) const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
 /// So many bases are stored in so many bytes. The reads' lengths add about a tenth.
 const LIKELY_PACKING: (u64, u64) = (40, 11);
+/// The witnesses and shards of a thousand bases, in bytes: for reads of high coverage, and for a soil's. See journal/yardsticks.md.
+const CHECKED_PER_KILOBASE: [u64; 2] = [114, 423];
 
 /// Chooses the pipeline for one kind of job.
 ///
@@ -72,6 +74,11 @@ pub trait JobPlanner: Send + Sync {
     /// The likeliest size of what the upload will store. The grid grants that much before the first byte is sent.
     fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
         file_bytes(input).saturating_add(self.attachments().iter().map(|piece| piece.name().bytes).sum())
+    }
+
+    /// The least and the most that notaries are likely to read from the workers, if that can be told.
+    fn checked_bytes(&self, _input: &[InputSample]) -> Option<[u64; 2]> {
+        None
     }
 
     /// What the parts of so much text take at least, however small it is declared to be.
@@ -160,6 +167,10 @@ impl JobPlanner for TidewaterPlanner {
 
     fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
         bases(input) / LIKELY_PACKING.0 * LIKELY_PACKING.1
+    }
+
+    fn checked_bytes(&self, input: &[InputSample]) -> Option<[u64; 2]> {
+        Some(CHECKED_PER_KILOBASE.map(|bytes| bases(input) / 1000 * bytes))
     }
 
     fn choices(&self) -> String {

@@ -27,6 +27,7 @@ use crate::{
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
     keys::OtherInput,
+    link_time::Inflow,
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
     plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
@@ -105,6 +106,19 @@ impl JobRequest {
     /// What is uploaded, as measured or as declared.
     pub(crate) fn sizes_of(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
         self.room.declared_bytes.map_or_else(|| uploaded.samples(), |bytes| vec![declared_sample(bytes)])
+    }
+
+    /// `None` if the input's size is not known.
+    fn inflow(&self, uploaded: &MeasuredInput) -> Option<Inflow> {
+        let (samples, stored_bytes) =
+            (self.samples(uploaded), self.plan.likely_stored_bytes(&self.sizes_of(uploaded)));
+        // Notaries import files as they are, and pack them afterwards.
+        let upload_bytes = match uploaded {
+            MeasuredInput::Urls(_, found) if pipes(&uploaded.samples()) == 0 => found.bytes,
+            _ => stored_bytes,
+        };
+        (pipes(&samples) == 0)
+            .then(|| Inflow { upload_bytes, checked_bytes: self.plan.checked_bytes(&samples) })
     }
 
     fn draft(&self, samples: &[InputSample], fleet: Fleet) -> Pipeline {
@@ -200,6 +214,11 @@ impl Client {
             Err(refusal) if is_conflict(&refusal) => return Err(self.naming_job(refusal, key).await),
             upload => upload?,
         };
+        if upload.submitted_input.is_none()
+            && let Some(remark) = request.inflow(&measured).and_then(|inflow| inflow.remark(fleet))
+        {
+            progress.suspend(|| eprintln!("{remark}"));
+        }
         // The key may have found an upload of an earlier version of the program, whose parts only that version cuts.
         let is_as_drafted = upload.draft.program == opening.draft.program;
         let program =

@@ -101,7 +101,7 @@ pub fn progress_and_eta(activity: &Activity) -> String {
 }
 
 /// An estimate, with no more digits than it deserves.
-fn rough_time(seconds: u64) -> String {
+pub(crate) fn rough_time(seconds: u64) -> String {
     match seconds {
         ..120 => format!("{seconds} s"),
         120..7200 => format!("{:.0} min", seconds as f64 / 60.0),
