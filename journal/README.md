@@ -143,6 +143,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [inflow](inflow.md) | Notaries read only as many outputs at once as fill their link. |
 | [piece-tables](piece-tables.md) | Dividing a wide shuffle's piece tables among the notaries. |
 | [small-reducers](small-reducers.md) | Reducers that are sealed all through the shuffle. |
+| [tasks-fit-disks](tasks-fit-disks.md) | Inputs whose size is missing or wrong, and mappers that seem too large for the disks. |
 | [large-inputs](large-inputs.md) | Sizing tasks by the volunteers' disks, up to 100 TB. |
 | [sites](sites.md) | Charging the copies between notaries only where they cross a link. |
 | [full-link](full-link.md) | Uploads of full-size parts that fill a site's link. |
