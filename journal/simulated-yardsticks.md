@@ -7,6 +7,7 @@
 The simulator took the link to be full during an upload, but real uploads of full-size parts to ten notaries used 35 to 38% of it.
 So the new profiles run the client's own window, which moved to the `fetch` crate. Each part goes to a notary at random, as its
 hash would send it, and each notary has an even share of the link. The client's cores take 2 ns a base.
+That was the rule of 0.8.0. The model has since followed [the new one](full-link.md).
 
 - The upload's pace is worked out before the run. Of what workers send meanwhile, only the timing of their lines delays it.
 - A tenth of the job keeps the pace of the whole one. On a tenth of the link its parts would take ten times as long, and the window

@@ -16,7 +16,8 @@ One run each, on five shared cores of a busy machine, where the lines were the l
 | It slows to a third | 171 (128) | 93 (67) |
 | It slows to a tenth | 322 (242) | 94 (67) |
 | The same, 30 s into the upload | | 102 (82) |
-| The same, 5 s after the upload | | 73 (51) |
+| It is killed at that moment instead | | 91 (74) |
+| It slows to a tenth 5 s after the upload | | 73 (51) |
 
 Only the slowed notary ever withdrew. It did so 22 to 32 s after a fault in the upload, which is most of what the fault still costs, and 6 s after the last one. During an upload every copy waits in a queue, so four times the usual time is long.
 
