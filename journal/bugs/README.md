@@ -108,6 +108,7 @@ A limit was also often written into the documents where a few lines would have m
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
+| [complete-backup-lacks-open-upload](complete-backup-lacks-open-upload.md) | A complete backup lacked a source that `job add` had confirmed |
 | [compressed-copy-counted-twice](compressed-copy-counted-twice.md) | A file and its compressed copy were both counted |
 | [confirmation-waits-on-dropped-connections](confirmation-waits-on-dropped-connections.md) | A seal waited on a dropped connection |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
@@ -146,6 +147,7 @@ A limit was also often written into the documents where a few lines would have m
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
 | [declared-size-hides-job](declared-size-hides-job.md) | Without checksums, a job that declared a size is found only with that size |
 | [deleted-dataset-said-kept](deleted-dataset-said-kept.md) | A deleted dataset was still said to be kept |
+| [deleted-file-still-counts](deleted-file-still-counts.md) | A backup counted a file that its operator was told to delete |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
@@ -154,6 +156,7 @@ A limit was also often written into the documents where a few lines would have m
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
 | [doubted-count-of-result-refused](doubted-count-of-result-refused.md) | A sound count of a result's files was refused with other widths |
+| [doubted-input-silent-on-old-grid](doubted-input-silent-on-old-grid.md) | A new client said nothing of doubted input on a grid of 0.8.0 |
 | [doubted-sample-second-job](doubted-sample-second-job.md) | A doubted sample got a second job |
 | [download-limit-passed](download-limit-passed.md) | A volunteer's download limit could be passed, and a lower one held fully only after a restart |
 | [drain-ends-on-unread-copies](drain-ends-on-unread-copies.md) | A drain could end while the only good copy was on the disk that left |
@@ -381,6 +384,8 @@ A limit was also often written into the documents where a few lines would have m
 | [offset-advice-doubles-sheet](offset-advice-doubles-sheet.md) | Giving `--quality-offset`, as advised, counted a sheet's earlier samples again |
 | [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |
 | [old-backup-replaces-majority](old-backup-replaces-majority.md) | A disk that 0.3.0 had written could still replace the majority's ledger |
+| [old-client-doubts-receipt](old-client-doubts-receipt.md) | A client of 0.8.0 took an honest receipt for a forgery |
+| [old-client-ends-unchecked-backup](old-client-ends-unchecked-backup.md) | A client of 0.8.0 called a backup complete that lacked a result |
 | [old-dataset-gives-old-wrong-root](old-dataset-gives-old-wrong-root.md) | A dataset that 0.5.0 kept still has the comments of its FASTA as bases |
 | [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
 | [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
@@ -647,6 +652,7 @@ A limit was also often written into the documents where a few lines would have m
 | [spool-takes-granted-room](spool-takes-granted-room.md) | An import's spool took the room of its parts, which cost a download |
 | [spot-checks-hide-standstill](spot-checks-hide-standstill.md) | Spot checks hid a standstill when each PC could reach only one notary |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
+| [stale-list-vouches-for-unpublished](stale-list-vouches-for-unpublished.md) | The list of a coordinator that had been down made an unpublished result public again |
 | [stale-loss-believed](stale-loss-believed.md) | A part that had been sent again was still called lost, and `job close` waited in silence |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
 | [stale-tally-passes-lie](stale-tally-passes-lie.md) | After a restore, a liar's output for an upload's earlier closing passed its seal |
@@ -722,12 +728,14 @@ A limit was also often written into the documents where a few lines would have m
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
+| [unfingerprinted-copy-counts-twice](unfingerprinted-copy-counts-twice.md) | Two kinds of copy counted twice in spite of fingerprints |
 | [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
 | [uninstall-misses-worker](uninstall-misses-worker.md) | `worker uninstall` and `worker set` reported success in a folder that was not the installed worker's |
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |
 | [unitigs-need-far-more-scratch](unitigs-need-far-more-scratch.md) | At a small k, unitigs needed many times the stated scratch room |
 | [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
 | [unmeasured-disk-seems-endless](unmeasured-disk-seems-endless.md) | A notary's disk seemed endless if it could not be measured at the start |
+| [unmigrated-coordinator-hides-standing](unmigrated-coordinator-hides-standing.md) | A coordinator that stayed out could not say so, and a deleted result was erased |
 | [unpublished-before-activate-returns](unpublished-before-activate-returns.md) | A result that was unpublished before format 6 is public again after a whole restore |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-columns-reach-volunteers](unread-columns-reach-volunteers.md) | Volunteers got every column of a sheet |
@@ -781,4 +789,5 @@ A limit was also often written into the documents where a few lines would have m
 | [worker-page-misleads](worker-page-misleads.md) | The worker's page asked a suspended PC for a code, and had TLS errors in its headline |
 | [write-waits-on-dropped-connections](write-waits-on-dropped-connections.md) | A write waited on a dropped connection |
 | [wrong-sample-after-fan-in](wrong-sample-after-fan-in.md) | A later stage by sample was given other samples' records |
+| [zip-name-hides-reads](zip-name-hides-reads.md) | One flipped bit in a zip's directory left a member's reads out |
 | [zlib-called-not-fasta](zlib-called-not-fasta.md) | Zlib and unusual LZMA were refused with a false cause |

@@ -79,7 +79,9 @@ async fn answer(
 ) -> Result<Reply, Unavailable> {
     shared.metrics.asks.inc();
     let replica = &shared.replica;
-    if !crate::folder_format::is_migrated(shared)
+    // One that stays out never replays its log, and must still say so: notaries erase nothing while it does.
+    if !matches!(ask, Ask::Standing | Ask::Incarnation)
+        && !crate::folder_format::is_migrated(shared)
         && replica.read(|ledger| ledger.overdue_migration()).await?.is_some()
     {
         return Err(Unavailable::CatchingUp);
