@@ -139,6 +139,7 @@ fn coordinator(record: Shared) -> Router {
     let capability = async |State(record): State<Shared>| Json(record.lock().unwrap().admission());
     Router::new()
         .route("/v1/fleet", get(Json(Fleet::default())))
+        .route("/v1/edits", get(Json(assay_api::Edits { mark: 0 })))
         .route("/v1/uploads", post(open))
         .route("/v1/uploads/{id}", delete(abandon))
         .route("/v1/uploads/{id}/pass", get(capability))
