@@ -45,6 +45,8 @@ profiles! {
     idle: "idle", "--workers 20 --coordinators 3 --watch 1" => ["/tiny_job_s", "/all_back_s"];
     surge: "surge", "--room 20 --times 3 --jobs 1" => ["/time_vs_calm", "/put_off"];
     tidewater: "tidewater", "--tenth" => ["/hours", "/time_vs_floor"];
+    tidewater_1g: "tidewater-1g", "--hundredth" => ["/hours", "/input_sent_times"];
+    tidewater_100: "tidewater-100", "--hundredth --link-mbit 40000" => ["/hours", "/input_sent_times"];
     tidewater_4x: "tidewater-4x", "--tenth" => ["/hours", "/time_vs_floor"];
 }
 

@@ -32,6 +32,9 @@ pub struct FirstUserOptions {
     /// A tenth of the job, the fleet and the link, with tasks of full size
     #[arg(long)]
     tenth: bool,
+    /// A tenth of that, which is quick, but has too few tasks to steer by
+    #[arg(long, conflicts_with = "tenth")]
+    hundredth: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
@@ -51,9 +54,15 @@ impl FirstUserOptions {
             Reads::Soil => Costs::SOIL,
         };
         let profile = profile(costs, self.link_mbit.into());
-        let mut figures = measure(name, &if self.tenth { profile.a_tenth() } else { profile }, seed);
-        figures["size"] =
-            if self.tenth { "a tenth of the job, the fleet and the link" } else { "full" }.into();
+        let (profile, size) = if self.hundredth {
+            (profile.a_tenth().a_tenth(), "a hundredth of the job, the fleet and the link")
+        } else if self.tenth {
+            (profile.a_tenth(), "a tenth of the job, the fleet and the link")
+        } else {
+            (profile, "full")
+        };
+        let mut figures = measure(name, &profile, seed);
+        figures["size"] = size.into();
         (figures["reads"], figures["link_mbit"]) = (json!(self.reads), self.link_mbit.into());
         figures
     }

@@ -50,7 +50,7 @@ impl Profile {
             liars: Liars::EachOnce(workers / 50),
             notaries: 3,
             notary: MachineModel { cores: 8, ..self.notary.with_links_times(link_each) },
-            scaled_down: 10,
+            scaled_down: 10 * self.scaled_down,
             ..self
         }
     }
