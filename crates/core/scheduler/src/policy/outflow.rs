@@ -61,7 +61,7 @@ fn window(state: &State, job: &Job, stage: u8) -> Option<u32> {
     let links: u64 = notaries.clone().map(|notary| notary.link_limit).sum::<Option<u64>>()?;
     let bytes = estimate::input_bytes(state, job, stage).max(1) as f64;
     // Measured times would include the wait for the links, and so widen the window that caused it.
-    let alone_s = bytes / (DOWNLINK_WIDTH as f64 * state.throughput.fleet().typical_rate)
+    let alone_s = bytes / (DOWNLINK_WIDTH as f64 * state.throughput.fleet().line_rate)
         + bytes / COMPUTE_RATE_ASSUMED
         + FRESH_ATTEMPT_MIN.as_secs_f64();
     // A mapper asks few notaries at a time, and each may have a link of its own.

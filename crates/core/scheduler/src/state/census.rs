@@ -22,6 +22,8 @@ pub(crate) struct Census {
     /// The uplinks of those in good standing that have one, and of those that readers have seen.
     pub measured_rates: Quantiles,
     pub seen_rates: Quantiles,
+    /// What notaries have timed the first of those at.
+    pub timed_rates: Quantiles,
     /// How many of those deliver far less than their lines were timed at.
     pub underused: u32,
     /// A whole number, so that taking a worker out undoes putting it in.
@@ -53,6 +55,7 @@ pub(super) struct CensusEntry {
     disk_bytes: u64,
     rate: f64,
     share_rate: f64,
+    timed_rate: Option<f64>,
     is_measured: bool,
     is_seen_by_readers: bool,
     is_underused: bool,
@@ -70,6 +73,7 @@ impl CensusEntry {
             disk_bytes: runner.disk_bytes,
             rate: runner.uplink.rate(),
             share_rate: runner.uplink.share_rate(),
+            timed_rate: runner.uplink.timed_rate(),
             is_measured: runner.uplink.record().is_some(),
             is_seen_by_readers: runner.uplink.is_seen_by_readers(),
             is_underused: runner.uplink.is_underused(),
@@ -142,6 +146,7 @@ impl Census {
         self.disks.count(worker.disk_bytes as f64, sign);
         if worker.is_measured && !worker.is_on_probation {
             self.measured_rates.count(worker.rate, sign);
+            worker.timed_rate.into_iter().for_each(|rate| self.timed_rates.count(rate, sign));
             add(&mut self.underused, worker.is_underused);
         }
         if worker.is_seen_by_readers && !worker.is_on_probation {

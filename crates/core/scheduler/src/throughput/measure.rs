@@ -236,8 +236,12 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
     // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
     let credible =
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
+    let are_the_limit = 2 * census.underused as usize <= census.measured_rates.len();
+    let timed_rate = census.timed_rates.median().filter(|_| !are_the_limit).unwrap_or(0.0);
     FleetUplinks {
         typical_rate,
+        line_rate: typical_rate.max(timed_rate),
+        timed_total_rate: timed_rate * census.serving() as f64,
         fresh_rate,
         fast_rate: quantile(2.0 / 3.0).max(typical_rate),
         total_rate,
@@ -253,6 +257,6 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
         typical_load_s: middle.map_or(0.0, |middle| *loads.select_nth_unstable_by(middle, f64::total_cmp).1),
         idle: (at_rest + working().filter(|it| estimate::is_idle(state, it) && !is_copying(it)).count())
             as u32,
-        are_the_limit: 2 * census.underused as usize <= census.measured_rates.len(),
+        are_the_limit,
     }
 }

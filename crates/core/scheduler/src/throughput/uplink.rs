@@ -121,6 +121,10 @@ impl UplinkEstimate {
 pub(crate) struct FleetUplinks {
     /// The median.
     pub typical_rate: f64,
+    /// What the median line can carry. Readers of tiny pieces get far less, so their measurements do not lower it.
+    pub line_rate: f64,
+    /// What all lines carry by their timings, if most deliver far less than that. Otherwise zero.
+    pub timed_total_rate: f64,
     /// What readers can expect of a new holder. It is no more than the median.
     pub fresh_rate: f64,
     /// The slowest rate among the fastest third of the workers. Placement counts no uplink as faster than this, or
@@ -148,7 +152,7 @@ pub(crate) struct FleetUplinks {
 impl FleetUplinks {
     /// Whether the uplinks could swamp the notaries' links at all. If not, reads share their holders' lines, and their sum would mislead.
     pub fn is_notary_link_scarce(self) -> bool {
-        self.total_rate > INFLOW_OVER_LINK as f64 * self.notary_rate
+        self.total_rate.max(self.timed_total_rate) > INFLOW_OVER_LINK as f64 * self.notary_rate
     }
 }
 
@@ -157,6 +161,8 @@ impl Default for FleetUplinks {
         let rate = UPLINK_ASSUMED;
         Self {
             typical_rate: rate,
+            line_rate: rate,
+            timed_total_rate: 0.0,
             fresh_rate: rate,
             fast_rate: rate,
             total_rate: rate,
