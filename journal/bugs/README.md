@@ -427,6 +427,7 @@ A limit was also often written into the documents where a few lines would have m
 | [output-exists-and-reads-empty](output-exists-and-reads-empty.md) | A command that looked for its output found it there, and empty |
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
+| [oversized-mappers-run-alone](oversized-mappers-run-alone.md) | Mappers that seemed too large for the disks ran one at a time |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
 | [own-certificate-refused](own-certificate-refused.md) | `install.sh` refused a certificate that the operator had brought |
 | [packed-input-refused-late](packed-input-refused-late.md) | A pipeline's compressed input was uploaded before it proved too large |
@@ -719,6 +720,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-gzips-counted-twice](two-gzips-counted-twice.md) | Two gzips of one file were counted twice |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [two-keys-one-name](two-keys-one-name.md) | The private and the public key were both called `grid_key` |
+| [two-laggards-withdraw-in-step](two-laggards-withdraw-in-step.md) | Two slow notaries withdrew and returned together, every two seconds |
 | [two-repeats-share-second-reading](two-repeats-share-second-reading.md) | Of two overlapping repeats of an older import, one failed |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
 | [two-sites-grant-too-much](two-sites-grant-too-much.md) | Two sites of unequal size deadlock a job |

@@ -7,7 +7,6 @@
 
 use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
-use assay_commitment::NodeId;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -53,6 +52,11 @@ pub(crate) struct LagAnswer {
 struct Absence {
     since: Instant,
     least: Duration,
+}
+
+/// One that never seems to catch up is tried again all the same.
+fn is_held(absence: Option<Absence>) -> bool {
+    absence.is_some_and(|it| it.since.elapsed() < WRITE_OFF_AFTER)
 }
 
 impl WriteTimes {
@@ -104,17 +108,30 @@ impl Store {
         let mut absences = vec![None; self.peers.len()];
         loop {
             sleep(PING_EVERY).await;
-            join_all(self.peers.iter().zip(&mut absences).map(|(peer, absence)| self.judge(peer, absence)))
-                .await;
+            let mut peers = Vec::from_iter(self.peers.iter().zip(&mut absences));
+            // Of several laggards the grid may have to keep some. All writers must choose the same, and go on doing so.
+            peers.sort_by_key(|(peer, _)| peer.id());
+            let mut left_out = Vec::new();
+            let verdicts = peers.into_iter().map(|(peer, absence)| {
+                let lag = self.lag_of(peer);
+                let is_out = |it: &PeerStore| it.id() == peer.id() || left_out.contains(&it.id());
+                let complains = (lag.is_some() || is_held(*absence)) && self.can_do_without(is_out, true);
+                left_out.extend(complains.then(|| peer.id()));
+                self.judge(peer, absence, lag, complains)
+            });
+            join_all(Vec::from_iter(verdicts)).await;
         }
     }
 
-    /// Tells `peer` whether it lags, if it does or did.
-    async fn judge(&self, peer: &PeerStore, absence: &mut Option<Absence>) {
-        let lag = self.lag_of(peer);
-        // One that never seems to catch up is tried again all the same.
-        let is_held = absence.is_some_and(|it| it.since.elapsed() < WRITE_OFF_AFTER);
-        let complains = (lag.is_some() || is_held) && self.can_do_without(Some(peer.id()));
+    /// Tells `peer` whether this notary `complains` of it, if it does or did.
+    async fn judge(
+        &self,
+        peer: &PeerStore,
+        absence: &mut Option<Absence>,
+        lag: Option<Duration>,
+        complains: bool,
+    ) {
+        let is_held = is_held(*absence);
         if complains || absence.is_some() {
             let Ok(Ok(answer)) = timeout(SUSPECT_AFTER, peer.tell_of_lag(complains)).await else {
                 if !is_held {
@@ -143,12 +160,11 @@ impl Store {
         Some(began.elapsed()).filter(|&took| took > LAG_FACTOR * typical)
     }
 
-    /// Whether most notaries, and enough for a save, are at work besides this peer, or else besides this notary.
-    fn can_do_without(&self, peer: Option<NodeId>) -> bool {
-        let others =
-            self.peers.iter().filter(|it| Some(it.id()) != peer && !self.draining.contains(&it.id()));
-        let at_work = others.filter(|it| !it.is_silent() && !it.presence.is_slow()).count();
-        let is_here = peer.is_some() && !self.draining.contains(&self.me);
+    /// Whether most notaries, and enough for a save, are at work besides the peers that are out, with or without this one.
+    fn can_do_without(&self, is_out: impl Fn(&PeerStore) -> bool, counts_itself: bool) -> bool {
+        let others = self.peers.iter().filter(|it| !is_out(it) && !self.draining.contains(&it.id()));
+        let at_work = others.filter(|it| !it.is_silent()).count();
+        let is_here = counts_itself && !self.draining.contains(&self.me);
         at_work + usize::from(is_here) >= self.quorum().max(self.peers.len().div_ceil(2) + 1)
     }
 
@@ -162,6 +178,7 @@ impl Store {
     pub(crate) fn slowness(&self) -> Option<Withdrawal> {
         let complaints = self.peers.iter().filter_map(|peer| *peer.presence.complained_at.lock().unwrap());
         let standing = complaints.filter(|at| at.elapsed() < COMPLAINT_LASTS).count();
-        (standing >= COMPLAINANTS_MIN && self.can_do_without(None)).then_some(Withdrawal::Slow)
+        (standing >= COMPLAINANTS_MIN && self.can_do_without(|it| it.presence.is_slow(), false))
+            .then_some(Withdrawal::Slow)
     }
 }

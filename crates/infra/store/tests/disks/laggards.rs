@@ -59,3 +59,27 @@ async fn if_all_are_slow_none_withdraws() {
     }
     assert!((0..3).all(|at| cluster.node(at).withdrawal() != Some(Withdrawal::Slow)));
 }
+
+#[tokio::test]
+async fn of_two_laggards_among_four_one_withdraws_and_stays_out() {
+    let cluster = maintained(4);
+    (2..4).for_each(|at| cluster.hold_writes(at));
+    let withdrawn =
+        || Vec::from_iter((2..4).filter(|&at| cluster.node(at).withdrawal() == Some(Withdrawal::Slow)));
+    let watching = async {
+        until(|| !withdrawn().is_empty()).await;
+        for _ in 0..60 {
+            assert!(withdrawn().len() < 2, "only two of four are at work");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // Some of these saves wait for a laggard, so each runs by itself.
+    let writing = join_all((0..200).map(async |seed| {
+        tokio::time::sleep(Duration::from_millis(100 * seed)).await;
+        _ = cluster.node(seed as usize % 2).save(JOB, Kind::Result, &piece(seed, 20_000)).await;
+    }));
+    tokio::select! {
+        () = watching => {}
+        () = async { writing.await; std::future::pending().await } => {}
+    }
+}
