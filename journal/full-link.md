@@ -51,7 +51,7 @@ One run each, on the same machine.
 | **Each keeps its share, reports its use, and borrows the rest from one notary** | Without that notary it is as before. It gets at most ten requests a second from each that is at work. |
 
 Only the last was built. A loan lasts 100 ms, and a notary asks for twice what it has just used, so one of 48 has the whole link after 0.6 s. The lender saves up 0.3 s of the link, which is the most by which a site can run ahead of it.
-The site's link is taken to be the sum of its notaries' `link_mbit`, so no configuration file changes.
+The site's link is taken to be the lender's `link_mbit` times the site's notaries, so no configuration file changes. An independent check edited the shares by hand to 40 and 4 Mbit/s, and the site took in 71.
 
 The scheduler still plans with the even shares, and so does the simulator for all but the upload.
 Below about 0.4 Mbit/s a share sends less than one quantum in a loan's time, and borrows little.

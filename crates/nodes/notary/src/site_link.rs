@@ -1,6 +1,7 @@
 //! Sharing a site's link with its other notaries, by need.
 //!
-//! The site's link is the sum of their limits. The first of them that is not silent is the [`Lender`].
+//! The first of them that is not silent is the [`Lender`]. `assay init` gives them even shares, so it takes the site's link to be its own
+//! limit times their number.
 
 use std::{sync::Arc, time::Duration};
 
