@@ -90,7 +90,7 @@ impl Grid {
         init(assay, &deployed, servers, site)?;
         let ClientFile { api, token } = toml::from_str(&fs::read_to_string(deployed.join("client.toml"))?)?;
 
-        let internet = Internet::new(site)?;
+        let internet = Internet::new(site, liars.len())?;
         let mut grid = Self {
             assay: assay.clone(),
             fleet,

@@ -47,6 +47,8 @@ const HOPS: u8 = 8;
 const PLUG: &str = "address 02:00:00:00:00:01 arp off";
 /// While the input arrives, a packet takes its thread about 45 µs, and 150 homes need six cores for that.
 const CORES_PER_DELAY_QUEUE: usize = 2;
+/// Each queue's thread wakes a thousand times a second, ahead of all else. So a few homes get no more queues than they need.
+const HOMES_PER_DELAY_QUEUE: usize = 8;
 
 pub struct Internet {
     backbone: Namespace,
@@ -112,10 +114,11 @@ pub struct Queued {
 
 impl Internet {
     /// Connects the calling thread's namespace as the client's.
-    pub fn new(site: Option<Site>) -> Result<Self> {
+    pub fn new(site: Option<Site>, homes: usize) -> Result<Self> {
         let (backbone, client) = (Namespace::new()?, Namespace::current()?);
         backbone.make_router()?;
-        let queues = cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE);
+        let queues =
+            cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE).min(1 + homes / HOMES_PER_DELAY_QUEUE);
         let delay = DelayLine::open(&backbone, ONE_WAY, queues)?;
         let device = delay::DEVICE;
         backbone.ip(&format!(
