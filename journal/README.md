@@ -208,6 +208,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [seventh-release](runs/seventh-release.md) | Mending the stalls and false grants of 0.6.0: what the checks found, what it cost, and what is left. |
 | [admitted-faults](runs/admitted-faults.md) | Going through every admitted fault: what the checks found, which fixes broke something, and the planted bugs. |
 | [eighth-release](runs/eighth-release.md) | The worst that was left, the fixes that broke something, the last checks, and what all the fixes cost. |
+| [first-users-link](runs/first-users-link.md) | Mending the losses of 0.8.0, and the first user's wait on 1 Gbit/s, before and after. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
