@@ -2,6 +2,7 @@
 . ./small-disks.sh
 
 fill() { for n in $HOSTS; do on "h$n" sh -c "cat /dev/zero >>$DISK/other" 2>/dev/null || true; done; }
+signal_coordinators() { for n in $HOSTS; do kill "-$1" "$(cat "h$n/assay-coordinator.pid")"; done; }
 no_ledger_stopped() { ! grep "the ledger has stopped" h?/*coordinator*.log || fail "a coordinator has exited"; }
 nothing_is_lost() {
     assay invitation list >listed
@@ -16,7 +17,10 @@ write() {
 init_grid_on_disks 100m
 
 say "a write that meets the full disk takes the ballast's room"
+# A coordinator that saw its disk half way through this would let go of its ballast, and the filling would take that room too.
+signal_coordinators STOP
 fill
+signal_coordinators CONT
 for _ in {1..20}; do write || fail "a write was not confirmed"; done
 no_ledger_stopped
 
@@ -46,7 +50,7 @@ eventually all_ready
 say "coordinators that die on a full disk start again in the ballast's room"
 has_ballast() { find -L "/proc/$(cat "h$1/assay-coordinator.pid")/fd" -type f -links 0 -size +15M | grep . ; }
 for n in $HOSTS; do eventually has_ballast $n; done
-for n in $HOSTS; do kill -STOP "$(cat "h$n/assay-coordinator.pid")"; done
+signal_coordinators STOP
 fill
 for n in $HOSTS; do
     (($(free_mb $n) == 0)) || fail "the disk is not full"
