@@ -39,7 +39,7 @@ None was timed by itself on an idle machine. These follow from the run above.
   did not fill their line in two minutes, most likely for want of a core. The swarms and the simulator's seeds now run alone, at the end. Tests that keep a few cores busy, or measure a line, take four slots.
 - **Four small tests of `homes` once brought a whole run to a crawl.** Each had a thread for every two cores, which woke a thousand times a second with real-time priority. On a virtual machine whose host was busy, half of all the time was stolen,
   and 44 tests ended in nine minutes. A few homes now get one or two such threads. The benchmarks at full size have as many as before.
-- **The test of a worker's line failed again in that run.** By then its one job had most likely sent all its bytes. It now has a second job behind the first, and the same limits. In the same run a test of full notaries failed, since its starved coordinators lost their majority.
+- **The test of a worker's line failed again in that run.** We guessed that its one job had sent all its bytes, and added a second. An independent check found no evidence for that, and the new form weaker, so it is undone. A failure now shows the job's state. In the same run a test of full notaries failed, since its starved coordinators lost their majority.
 - **The test of a coordinator's full disk had a race,** which a slow machine showed. A coordinator let go of its ballast while the disk was still being filled, so the filling took that room too. The coordinators are now paused for that moment.
 - **More slots than cores** would be faster, since a test of real processes uses a third of a core. We keep that slack for the deadlines.
 - **Lints beside the tests** would save seconds, and put compilers next to deadlines.

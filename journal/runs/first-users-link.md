@@ -48,7 +48,9 @@ We tried that entry's two changes to the fetch plan on top of the window. They g
 | The first fixes to backups, restores and the scheduler | 7. Three were losses that the fix had brought: it had deleted guards that also covered open uploads and older clients. | An output that fits nowhere is tried again and again. |
 | The first fixes to input | 7. Four gave a wrong root, or could: two of those were new. | A renamed and repacked copy, beside input that has no fingerprint. |
 | Shared links, slow notaries, and the second fixes | 4, with no loss or wrong answer. [Two slow notaries withdrew in step](../bugs/two-laggards-withdraw-in-step.md). | Unequal shares of a link, and two small refusals. |
-| The promises under faults | 2 | Refusals that take over 10 s. |
+| The promises under faults, with a record of 284 jobs and 22 faults | 2, with nothing lost or wrong. **The record failed:** three last fetches were told that the grid was unavailable. Other grids had starved its cores, and it was not run again. | Refusals that take over 10 s. |
+
+Real Illumina reads (SRR059298), as gzip, as tar.gz and through `zcat`, gave the reference's root and KMC's counts, with six to eight lies in each job.
 
 Our own tests found one more: [a result that was erased too soon](../bugs/unmigrated-coordinator-hides-standing.md).
 

@@ -24,22 +24,21 @@ full() {
         $1 - time[from + 1] >= 1 && ($2 - bytes[from + 1]) / ($1 - time[from + 1]) > 0.8 * rate { print $3 }' "line-$1"
 }
 has_been_full() { (($(full "$1" | wc -l) >= 30)); }
+# await_full N JOB: a failure shows whether the job still had bytes to send.
+await_full() { (eventually has_been_full "$1") || fail "$(assay job explain "$2"; tail "line-$1")"; }
 workers_bytes() { on "pc$1" nft list counter ip pc worker | awk '/bytes/ { print $4 }'; }
 
 # A busy machine makes a worker send less, and so can only make this wait longer.
 is_a_good_guest() {
-    local job next queued before began share
+    local job queued before began share
     reads reads.fa 24000000
     job=$(submit reads.fa)
     watch_line "$1" &
-    eventually has_been_full "$1"
+    await_full "$1" "$job"
     kill $!
     queued=$(full "$1" | sort -n | awk '{ all[NR] = $1 } END { print all[int(NR / 2)] }')
     say "while pc$1 filled its line, its owner waited $((queued * 1000 / RATE)) ms at the median"
     ((queued * 1000 / RATE <= 60)) || fail "the worker fills the queue"
-
-    # On a starved machine the first job can have sent all its bytes by now, and an idle worker would show nothing.
-    next=$(submit reads.fa)
 
     # The socket's buffer holds this back, as a window does TCP.
     on "pc$1" nft 'add table ip pc; add counter ip pc worker; add chain ip pc out { type filter hook output priority 0; th dport != 9 counter name worker; }'
@@ -52,9 +51,9 @@ is_a_good_guest() {
     ((share <= 15)) || fail "the worker does not yield"
     watch_line "$1" &
     sleep 1
-    eventually has_been_full "$1"
+    await_full "$1" "$job"
     kill $!
-    for job in "$job" "$next"; do assay job cancel "$job" >/dev/null 2>&1 || true; done
+    assay job cancel "$job" >/dev/null 2>&1
 }
 
 init_grid
