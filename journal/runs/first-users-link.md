@@ -54,7 +54,9 @@ Real Illumina reads (SRR059298), as gzip, as tar.gz and through `zcat`, gave the
 
 Our own tests found one more: [a result that was erased too soon](../bugs/unmigrated-coordinator-hides-standing.md).
 
-**The torture's three late refusals** of 13 to 15 s are explained as far as they can be without their record. With no majority, 24 tries were refused in 7.0 to 7.1 s. A client that gets 4 ms of each second takes 11 to 14 s, and that run had a load of up to 600.
+**The torture passes:** `--seed 9601 --scenarios --seconds 400 --outage 60` had 806 jobs, 613 faults and no violation, on commit 5e43a26b. Its longest repair took 27 s. We did not run that seed for 1,500 s again, or trace the other late repair of that run.
+
+**Its three late refusals** of 13 to 15 s are explained as far as they can be without their record. With no majority, 24 tries were refused in 7.0 to 7.1 s. A client that gets 4 ms of each second takes 11 to 14 s, and that run had a load of up to 600.
 
 ## Missed, or not done
 - Restoring plain copies of a working grid can still lose a job. Its input is now kept, but the ledger has dropped the order of its parts.
