@@ -37,7 +37,7 @@ The simulated twin of `commons` went from 487 s to 436, and `tenth`, at 10 Gbit/
 - **Ordering lost outputs on every grid.** On tight disks and a fast link, one test's job took 372 s, where 234 are allowed. So the order applies only where mappers wait for the link.
 - A window twice as wide made no difference: 45,818 s.
 - **The ETA's test failed on its one seed of `miniature`,** with 46% of the estimates within a quarter, where it wants 75%. One of the last reducers was lost there. On 20 seeds the old rules fail that test five times, and so do the new, with means of 78% and 81%.
-  Adding a mapper's time to the forecast of a last repair made most other seeds worse. So the test now takes all 20, with the same limits: the worst error for each run, and the share for all together.
+  Adding a mapper's time to the forecast of a last repair made most other seeds worse. So the test now takes all 20, with the same limits: the worst error for each run, and the share for all together. An independent check added that at most five may miss, which leaves no margin.
 
 ## What is left
 - The input still leaves 1.9 times. Each hour a tenth of the mappers' outputs are lost, and audits after a broken seal are outside the window. Only copies within the fleet can mend that.

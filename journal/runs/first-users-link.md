@@ -29,6 +29,8 @@ The start and commit 64cd2d9f in turn, on a quiet machine of 32 cores, with seed
 
 The calm gain is within the start's range. The upload went from 37% of the link to 90%. The input still leaves 1.8 to 2.2 times in the hostile leg, and 1.2 to 1.3 times in the calm one, as before.
 
+`homes --legs hostile --t 110` is about as it was: 116, 128 and 120 s at the start, and 115, 129 and 125 s on 5e43a26b, with seeds 301 to 303. The host was busy during the last run. The share of outputs made again was 7.0, 7.4 and 6.9%, and is 6.3, 8.5 and 8.1%.
+
 **At full size, `commons` loses mappers' outputs nearly as fast as its link can replace them:** 2.4 a second, against 2.7 to 4. So small changes move it a lot.
 
 | Hostile, 4 Gbases, seed 11, one run each | Cores | Outcome |

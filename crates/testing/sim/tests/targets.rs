@@ -66,14 +66,15 @@ fn the_eta_is_within_a_quarter_from_a_third_of_the_way() {
     assert_at_most(0.25, &runs, |run| 1.0 - run.eta_errors.share_within_a_quarter);
 }
 
-/// In about one run of four a PC leaves with one of the last reducers, which no ETA can foresee. Which runs those are changes with
-/// any change to the scheduler, so the share is of all runs together.
+/// About one run in four misses, such as one in which a last reducer is lost. Which runs those are changes with any change to the
+/// scheduler. If this fails by one run, compare more seeds before and after the change.
 #[test]
 fn the_eta_is_within_a_quarter_where_the_notaries_link_is_scarce() {
     let runs = run_all((103..123).map(|seed| (Profile::miniature(), seed)));
     assert_at_most(0.25, &runs, |run| run.eta_errors.worst_of_total);
     let shares = Vec::from_iter(runs.iter().map(|run| run.eta_errors.share_within_a_quarter));
     assert!(shares.iter().sum::<f64>() >= 0.75 * shares.len() as f64, "{shares:.2?}");
+    assert!(shares.iter().filter(|&&share| share < 0.75).count() <= 5, "{shares:.2?}");
 }
 
 /// Such a fleet is nearly idle while the last few tasks cross their lines, or are made again. Going by its capacity, the
