@@ -37,10 +37,14 @@ The calm gain is within the start's range. The upload went from 37% of the link 
 |---|---|---|
 | The start | 5, over 90% busy | Stopped at 1,186 s, when no reducer had finished |
 | 64cd2d9f | 10, 83% busy | 715 s, with the right root. The input left 3.5 times |
+| 5e43a26b | 16, 60% busy | **794 s,** with the right root. The input left 3.8 times, and notaries made 3.3% of the runs |
 
-The second run showed that readers of tiny pieces had every uplink measured at its least. The window of mappers was then four times too wide, so it now goes by the notaries' timings.
+The first run was short of cores, so it is a weak baseline.
 
-The simulator is too hopeful here. Its twin of the hostile leg takes 436 s, which is 39% too little. With [a guess at flow control](../simulated-yardsticks.md#why-real-notaries-send-input-twice) it takes 905 s.
+**A guess that did not hold.** Late in the second run about 120 attempts at mappers were under way, where the window should be 32. That is the window of a fleet whose uplinks are all measured at their least, so we had it go by the notaries' timings.
+The third run has that change, and showed the same 120. So the change gained nothing that we can see, and the cause is still unknown. It may be attempts that have run late, which the window does not count.
+
+The simulator is too hopeful here. Its twin of the hostile leg takes 436 s, which is 45% too little. With [a guess at flow control](../simulated-yardsticks.md#why-real-notaries-send-input-twice) it takes 905 s.
 We tried that entry's two changes to the fetch plan on top of the window. They gained nothing in the simulator, and were left out.
 
 ## The independent checks
