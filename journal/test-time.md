@@ -2,12 +2,12 @@
 
 - **Problem.** `./test` took 43 to 49 minutes on 32 cores. It ran five checks in turn, and then 87 test programs, each waiting for its slowest test. Two tests compiled large programs.
 - **Decision.** Everything is compiled first, side by side. Then nextest runs all tests from one queue, longest first, with one slot for each core and no retries. No test's limits, workload or seed changed.
-- **Result.** The aim is 22 minutes. On 23 cores of an overloaded machine, a cold build and the lints took 20 minutes, and the tests 14. On 32 cores whose host took 40% of the time, the tests took 14 minutes too. No cold run was timed on an idle machine.
+- **Result.** The aim is 22 minutes. On 23 cores of an overloaded machine, a cold build and the lints took 20 minutes, and the tests 14. On 32 cores whose host took 40% of the time, the tests took 14 minutes too, and 9.5 with nothing else running. No cold run was timed on an idle machine.
 - **Status.** Current.
 
 ## Where the time goes
 
-One run of 2,603 tests, 18 at a time on eight cores, beside other people's compilers, took 25 minutes. Its wall times are inflated by that load. CPU time is the kernel's `task-clock` for a test and all its descendants.
+One run of 2,603 tests, 18 at a time on eight cores, beside other compilers, took 25 minutes. Its wall times are inflated by that load. CPU time is the kernel's `task-clock` for a test and all its descendants.
 
 | Tests | Sum of wall times, s | CPU, s |
 |---|---|---|
