@@ -30,6 +30,15 @@ struct Options {
     /// In place of the profile's liars, 2% of the workers each lie once in this stage, of which the mappers' is 0
     #[arg(long)]
     lie_in: Option<u8>,
+    /// Assumes these bytes a base for the first user's job, in place of the measured ones
+    #[arg(long, num_args = 4, value_names = ["INPUT", "SHUFFLE", "WITNESSES", "SHARDS"])]
+    assume_bytes: Option<Vec<f64>>,
+    /// The first user has a soil's reads, and not an ocean's
+    #[arg(long)]
+    soil: bool,
+    /// The first user's link at full size, in Mbit/s
+    #[arg(long, default_value_t = 1000.0)]
+    link_mbit: f64,
     /// How many workers attack [default: 2%]
     #[arg(long)]
     attackers: Option<usize>,
@@ -93,6 +102,9 @@ struct Options {
     /// Submits a job of 1 MB after this many seconds
     #[arg(long)]
     small_job_at: Option<f64>,
+    /// The share of the workers that is replaced in an hour
+    #[arg(long)]
+    churn: Option<f64>,
     /// Takes the fleet's size and the job's widths and bytes from this output of `assay lab bench --json`, and compares
     #[arg(long, value_name = "FILE")]
     like: Option<PathBuf>,
@@ -128,6 +140,8 @@ enum Name {
     Tidewater1g,
     #[value(name = "tidewater-1g-tenth")]
     Tidewater1gTenth,
+    #[value(name = "tidewater-100")]
+    Tidewater100,
     #[value(name = "tidewater-100-tenth")]
     Tidewater100Tenth,
 }
@@ -158,15 +172,20 @@ impl Options {
     }
 
     fn profile(&self) -> Profile {
+        let mut costs = if self.soil { Costs::SOIL } else { Costs::OCEAN };
+        if let Some(&[input, shuffle, witness, shard]) = self.assume_bytes.as_deref() {
+            costs = Costs { input, shuffle, witness, shard, ..costs };
+        }
         let mut profile = match self.name {
             Name::Homes => Profile::homes(),
             Name::Homes400 => Profile::homes_400(),
             Name::Pilot => Profile::pilot(),
             Name::Miniature => Profile::miniature(),
             Name::Commons => Profile::commons(),
-            Name::Tidewater1g => Profile::tidewater_1g(Costs::OCEAN, 1000.0),
-            Name::Tidewater1gTenth => Profile::tidewater_1g(Costs::OCEAN, 1000.0).a_tenth(),
-            Name::Tidewater100Tenth => Profile::tidewater_100(Costs::OCEAN, 1000.0).a_tenth(),
+            Name::Tidewater1g => Profile::tidewater_1g(costs, self.link_mbit),
+            Name::Tidewater1gTenth => Profile::tidewater_1g(costs, self.link_mbit).a_tenth(),
+            Name::Tidewater100 => Profile::tidewater_100(costs, self.link_mbit),
+            Name::Tidewater100Tenth => Profile::tidewater_100(costs, self.link_mbit).a_tenth(),
             Name::Saturated => Profile::saturated(),
             Name::Second => Profile::second(),
             Name::TenMinutes => Profile::ten_minutes(),
@@ -189,6 +208,7 @@ impl Options {
         profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
         profile.sites = self.sites;
+        profile.churn_per_hour = self.churn.unwrap_or(profile.churn_per_hour);
         if let Some(given) = &self.resolution {
             let timing = &mut profile.timing;
             [timing.tick, timing.review, timing.chunk] = [0, 1, 2].map(|at| Duration::from_millis(given[at]));
