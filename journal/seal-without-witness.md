@@ -1,0 +1,141 @@
+# A seal with no witness
+
+- **Problem.** [The joint seal](joint-seal.md) reads each reducer's weak k-mers in a *witness*, and throws them away. For diverse reads that is two thirds of what comes back over the operator's link.
+- **Idea.** The reducer's worker proves, with the sum-check protocol, that the reads less the shards are further k-mers that each occur once. The proof takes a few kilobytes.
+- **Status.** An argument. Nothing of it is in the product.
+
+## Why two earlier prototypes disagreed
+Two reviews timed the checker at 0.9 and at 16 ns for each k-mer of the reads. Both were right about what they timed. Run again on one busy machine (Zen 5):
+
+| | ns a k-mer | Multiplications a k-mer | ns for each |
+|---|---|---|---|
+| Each k-mer from five tables, in scalar code, modulo 2^61 - 1 | 12 to 17 | 4 | 3 to 4, with the making of the k-mer |
+| Each k-mer from the one before it, 32 super-k-mers side by side in AVX-512 IFMA, modulo a prime of 50 bits | 0.7 | 1.7 | 0.4 |
+
+So a factor of 2.3 comes from using super-k-mers, and the rest from vectors. **Neither is the cost of a sound seal.** Each has one prime, whose error is far over 2^-64 and whose sums a liar can wrap.
+Each has one key, where every reducer needs its own. The quick one also fills a batch for each of 1,764 shapes, which a reducer's 5,000 super-k-mers in a part cannot do.
+
+## The argument
+
+### Who is trusted
+Notaries and coordinators are honest, but may crash, pause, lose their disks or be restored. All workers may collude, and see every message that any of them gets. BLAKE3 is taken to be a pseudorandom function, and free of collisions.
+The submitter's reads define the right result, so the submitter is no adversary.
+
+The seal applies only if `min-count` is 2. It proves what the joint seal does, byte for byte: a reducer's shards and digests. Kernels and their outputs do not change. Graph tasks still write witnesses, which stay on their PC, and are the prover's input.
+
+### Items
+A **cell** is the range of buckets of one reducer *of the draft*, which is the plan that is fixed when the upload opens. Keys, tallies and proofs are all by cell. The final plan's reducers are unions of whole cells, as the ledger already requires, and mostly each is one cell.
+
+An **item** is one copy of a k-mer, as in today's tally. It is written as `L = 47 + ceil(log2(buckets of the cell))` bits, so `L <= 68`:
+
+| Bits, from the lowest | Field |
+|---|---|
+| 0 to 39 | Its bases outside the minimizer: `Kmer::rotated_window`. For a given place that is a permutation of the window. Unused bits are 0. |
+| 40 to 44 | Its place, from 0 to k - m |
+| 45, 46 | Whether its left, and its right, junction is in another bucket |
+| 47 and up | Its bucket, less the cell's first |
+
+Different items have different bits. The shard's decoder yields no place, window or bucket outside these ranges. These are functions from `{0,1}^L` to the integers, and 0 at bits that are no item:
+
+| | Meaning | Who evaluates it |
+|---|---|---|
+| `f(x)` | How often the scan of the input yields `x` | Notaries, from parts, at intake |
+| `s(x)` | The count of `x` in the shards | The sealing notary, from the shards' verified bytes |
+| `u(x)` | 1 if the shards have `x`, else 0 | The same |
+| `w = f - s` | What the shards leave out. It may be negative. | Nobody lists it |
+
+`h(x)` is `Kmer::halves`: 1 if bit 45 or 46 is set, and 2 if not. `g(x)` is the graph task that has the bucket of `x`.
+
+### What the notary checks without the proof
+These are today's checks, less those of the witness.
+
+1. It reads the shard and the digest of **every** graph task of the reducer, and verifies them against their committed roots.
+2. Each shard has only its own task's buckets, and is in canonical form (`check_shard`). So **no item occurs twice, and every count is at least 2.**
+3. Each digest is what its shard gives, byte for byte, apart from the line of the spectrum for count 1. That line is taken from the digest as a claim, `H_g`, which is 0 if the line is absent. The digest is then encoded again with it, and compared, so a line of 0 halves, a second such line and slack bytes are all refused.
+4. `N`, the sum of `f`, is below 2^62, and `S`, the sum of `s`, is at most `N`. Both are added up with saturation. `N` is counted at intake, with the tally.
+
+If a reducer has several cells, the prover splits each `H_g` among the cells that the task's buckets meet. The shares are unsigned 64-bit numbers, and the notary checks their sum without wrapping. Below, `H_g` is this cell's share. The seal holds only if the proofs of all its cells do.
+
+### The statement
+Over the integers, let
+
+    A   = sum over x of  w(x) * (w(x) - 1 + u(x))
+    D_g = (sum over x with g(x) = g of  h(x) * w(x))  -  H_g
+
+**The shards and digests are right exactly if `A = 0` and every `D_g = 0`.** Where `u = 1`, the term of `A` is `w^2`. Where `u = 0`, it is `f (f - 1)`. No term is negative, so `A = 0` means that each is 0. Then each item of the shards has its true count, which is at least 2, and each other
+item has a count of 0 or 1. So the shards hold exactly the solid items, and their form makes their bytes unique. `w` is then 1 on the weak items and 0 elsewhere, and `D_g = 0` says that `H_g` is the true line.
+
+**Ranges.** `A <= N^2 + S^2 < 2^125`, since `(f - s)^2 <= f^2 + s^2`. `|D_g| < 2^65`. That holds for any counts that pass check 4.
+
+**The two copies at a bucket's border** are two items, with different buckets, places or sides, and perhaps in different cells. The scan yields both for each occurrence, so both have the k-mer's count in `f`. Each is proven by itself, and they agree because both are true.
+Each weighs one half in the spectrum. Its sides are part of the item, so a copy whose side was changed is another item, whose true count is checked like any.
+
+**Slices.** The statement knows no order, so the proof does not see them. They matter only to check 2: a cut bucket's slices must ascend without overlap, which the form check already demands. Without that, an item in two slices would have `u = 2`, and a term could be negative. Weak k-mers are never listed, so their slices need no check.
+
+### The field
+No single small field will do, since a liar can make `A` a multiple of any prime that it knows. A field of 2^125 is slow in vectors. So there are **four independent runs, each modulo its own secret prime**, drawn uniformly from the 50,697,537 primes between 2^30 and 2^31. They go side by side, in the lanes of a vector.
+
+A cell's **key** is, for each run: the prime `p`, a point `r` of `L` coordinates, each uniform from 2 to `p - 1`, and a weight `y_g` for each graph task, uniform below `p`. Leaving out 0 and 1 lets the tally divide.
+
+The multilinear extension of a function `a` is `a~(r) = sum over x of a(x) * product over i of (r_i if x_i = 1, else 1 - r_i)`, modulo `p`. A part's **tally** for a cell is `f~(r)` of that part in each run, and its share of `N`. Tallies add up over parts.
+
+### The protocol
+Let `c(x) = y_g(x) * h(x) - 1`, with a weight of 0 for buckets beyond the cell, and `v = w + u + c`. Then
+
+    sum over x of w(x) v(x)  -  sum over g of y_g H_g   =   A + sum over g of y_g D_g
+
+1. The notary makes checks 1 to 4, takes the shares of `H_g`, and computes `s~(r)` and `u~(r)`. **The statement is now fixed, and no worker has seen anything that depends on the key.**
+2. It has the ledger record that the key is spent (below), and waits for that.
+3. It sends the primes and the weights. Its claim is `C = sum of y_g H_g`.
+4. For `i` from 0 to `L - 1`: the prover sends `q(0)` and `q(2)` for each run, where `q(t)` should be the sum of `w~ v~ (r_0, ..., r_(i-1), t, x)` over all remaining bits `x`. The notary refuses a number that is not below its prime. It sets `q(1) = C - q(0)`, and so has a polynomial of degree 2.
+   It sets `C = q(r_i)`. **Only then,** with all four runs' numbers in hand, does it send the four `r_i`.
+5. It computes `W = f~(r) - s~(r)`, and `c~(r)` from the cell's buckets. It accepts if `C = W * (W + u~(r) + c~(r))` in all four runs.
+
+An honest prover always passes.
+
+### The error
+Suppose that one of `A` and the `D_g` is not 0. That number was fixed in step 1, without knowledge of the key. In one run, the notary accepts only if one of these happens:
+
+| Event | Chance at most |
+|---|---|
+| `p` divides that number. Below 2^125, it has at most four prime factors over 2^30. | 4 / 50,697,537 |
+| It does not, but `A + sum of y_g D_g` is 0 modulo `p` | 1 / 2^30 |
+| The first claim is false, and a later one true. In some round two different polynomials of degree 2 must then agree at an `r_i` that was unknown when one was sent. | 2 * 68 / (2^30 - 2) |
+
+The sum is under 2^-22.2. The runs' secrets are independent, and whatever the prover has seen in all runs, each run's next secret is still uniform. So the product over the runs of "1 if its claim is true, else the bound for its remaining steps" does not grow in expectation, and the chances multiply.
+**A try passes a false statement with a chance under 2^-88.** Three runs would give 2^-66. A job has one try for each cell, so with 8,000 cells the bound is 2^-75.
+
+### Keys
+A cell's key is read, by rejection sampling, from BLAKE3's output, keyed with the grid's tally secret, over: a label of its own, the job's id, **the job's salt**, the program's digest, the number of cells, and the cell. A weight is read likewise, under another label.
+The AES key, the keys for tallies at rest and the checksums' keys (below) have other labels. So a key that has been given away tells nothing about any other.
+
+The salt is 128 random bits. The leader draws it when the upload opens, and the ledger keeps it with the job. An id alone would not do: it has 48 random bits, and a grid that has forgotten a job could issue its id again. No client chooses the salt.
+
+Tallies are secret until their key is spent, and are stored encrypted and authenticated, as today's are, under a name that covers the salt. No branch or address in the tally depends on a key. Drawing a key does take a time that depends on it, and we assume that no worker can measure that.
+
+### A key serves one try
+Whoever knows `p`, or `r_i` before round `i`, can prove anything. So:
+
+1. **A try begins with a ledger entry,** `BeginProof { job, reducer, manifest of the graph tasks' roots, nonce }`. It applies only if the upload is closed, the job is in its first tally round, the manifest is current, and none of the reducer's cells is spent. It then marks them spent, and records the nonce.
+2. **The nonce is 128 random bits that exist only in the memory of one attempt,** drawn after step 1. The notary sends nothing of the key until it hears that the entry is committed *and applied, with that nonce*. So an assignment that is delivered twice, a notary that restarts, and a second notary all have another nonce, and are refused. A request that is repeated with the same nonce gets the same answer.
+3. **A try's state is never saved.** It takes one message for each round, and answers a repeat with the same `r_i`, without reading it. When it ends for any reason, the key is gone.
+4. **Nothing clears the mark:** no redone task, conviction, pardon, new plan or new leader. It is in the job's record, and in snapshots. It goes when the job does, and the salt with it.
+5. **A ledger that may have gone back cannot know what was spent.** So `ColdStart`, which every new leader puts before all else after [a cold start](cold-starts.md), a whole restore or a forced recovery, marks all cells of all existing jobs as spent. That includes jobs whose upload is open, since the lost history may have closed it.
+   Any other [recovery](rejoin.md) keeps every committed entry. If the original grid runs on beside a restored copy, only the original can use a key.
+6. **A finding quotes the nonce and the manifest,** and applies only if both are the ledger's. So one from a lost history, or about earlier shards, is stale.
+
+We assume that no trusted process is resumed twice from one image of its *memory*. A notary that was would run one try twice, and a majority of coordinators would grant a second. The AES seal needs no such assumption.
+
+Who the prover is does not matter to soundness. A proof that fails or is broken off convicts nobody and breaks no seal. The notary then reads the witnesses, and checks today's seal. The AES tally is still taken at intake, for that and for diagnosis.
+
+### Tallies of an open upload
+A part's tally depends on the part and the keys alone, and the keys on nothing that is decided later. `f~(r)` is the sum over the ledger's final list of parts, each as often as it is listed. A tally that is missing is computed again from its part, and is never taken as 0.
+No try begins while the upload is open, and a closed upload's list never changes. So nothing is added to `f` after a key is known. Parts that were uploaded and then not listed count for nothing.
+
+### Lying mappers
+A false piece makes an honest reducer's shards false, and one mapper feeds every reducer. That cannot make a false result pass, but it could spend every key in vain. So reducers check their pieces first. Only speed rests on this.
+
+- At intake the notary also adds up a **checksum** for each cell: the weight times a keyed 64-bit hash, over its super-k-mers, in 128 bits. Each cell has its own key for that.
+- A reducer's worker is given that key, and the checksum that each mapper's split implies. It adds up each piece as it decodes it, and reports those that differ, in place of an output.
+- A report convicts nobody. A notary tallies that piece with AES, as in a spot check, and runs the mapper if it fails. A false report costs one piece's bytes, and reports are capped by account.
+- A worker that gives its key to a mapper lets that mapper spoil this one reducer's proof, which the worker could have spoiled anyway.
