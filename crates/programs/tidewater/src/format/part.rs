@@ -6,16 +6,25 @@
 //!
 //! Chunks that are [packed for one k](PackedFor::OneK) lack the zero and the label, and go back `k - 1` bases.
 
+#[allow(dead_code, reason = "the client's grouping is about to call it")]
+mod group_coder;
 mod packer;
+mod sequence;
 
-use std::{io::BufRead, ops::Range};
+use std::io::BufRead;
 
 use assay_program::Fault;
 
-pub use self::packer::{LetterCounts, Packer};
+#[allow(unused_imports, reason = "the client's grouping is about to call it")]
+pub use self::group_coder::{Anchor, GroupCoder};
+use self::sequence::BaseWriter;
+pub use self::{
+    packer::{LetterCounts, Packer},
+    sequence::Sequence,
+};
 use super::{
-    frame::{get_bytes, get_varint},
-    require,
+    frame::{END, get_bytes, get_varint, put_varint},
+    malformed, require,
 };
 use crate::{
     PackedFor, Packing, cpu,
@@ -24,6 +33,9 @@ use crate::{
 
 /// The scan works on a chunk at a time, in the fastest cache. Overlaps cost a long sequence under 1%.
 pub const CHUNK_BASES: usize = 4096;
+/// No part unpacks to more bases than this for each of its bytes.
+#[allow(dead_code, reason = "the coder is about to enforce it")]
+pub const BASES_PER_BYTE_MAX: usize = 64;
 /// How far back a sequence goes on.
 const REPEATED_BASES: usize = K_MAX as usize - 1;
 /// The first byte of a chunk that has a label. One that has none begins with a number of sequences.
@@ -47,47 +59,64 @@ impl ChunkLabel {
     }
 }
 
-/// What one chunk of a part holds for some k: reads, or stretches of them, with their bases end to end.
+/// Writes the lengths of a plain chunk's sequences.
+fn put_lengths(part: &mut Vec<u8>, lengths: &[usize]) {
+    for run in lengths.chunk_by(usize::eq) {
+        put_varint(part, run.len() as u64);
+        put_varint(part, run[0] as u64);
+    }
+    part.push(END);
+}
+
+/// Up to [`CHUNK_BASES`] of a part: reads, or stretches of them, with their bases end to end. One value reads one part.
 #[derive(Default)]
 pub struct ReadChunk {
-    /// The bases in each sequence, at least k.
+    /// The bases in each sequence.
     pub lengths: Vec<usize>,
     /// Four bases a byte.
     pub packed: Vec<u8>,
+    /// Whether the first sequence begins with [`REPEATED_BASES`] that another has too.
+    is_continued: bool,
+    narrowed: BaseWriter,
 }
 
 impl ReadChunk {
-    /// Reads the next chunk that has a k-mer, if there is one. A chunk that a job of this `packing` could miscount is
-    /// rejected.
+    /// Reads the next sequences that have a k-mer, if there are any. A chunk that a job of this `packing` could miscount
+    /// is rejected.
     pub fn read(&mut self, part: &mut impl BufRead, k: u32, packing: Packing) -> Result<bool, Fault> {
-        while let ahead @ &[first, ..] = part.fill_buf()? {
-            // The next chunk then comes from main memory while this one is scanned.
-            for line in (CHUNK_BASES / 4..CHUNK_BASES / 2).step_by(64) {
-                cpu::prefetch(ahead.as_ptr().wrapping_add(line));
-            }
-            let (label, length_min) = if first == LABELLED {
-                get_bytes(part, 2, &mut self.packed)?;
-                (ChunkLabel::decode(self.packed[1]), K_MIN)
-            } else {
-                require(
-                    packing.packed_for == PackedFor::OneK(k),
-                    "the input is not packed reads for every k",
-                )?;
-                (ChunkLabel { min_quality: packing.min_quality, is_continued: false }, k)
-            };
-            self.read_sequences(part, length_min)?;
-            require(
-                label.min_quality == packing.min_quality,
-                "the reads were packed with another min-quality",
-            )?;
-            require(!label.is_continued || self.lengths[0] >= REPEATED_BASES, NOT_READS)?;
-            let skipped = if label.is_continued { K_MAX - k } else { 0 };
-            self.narrow(k as usize, skipped as usize);
-            if !self.lengths.is_empty() {
+        while self.read_whole(part, packing)? {
+            if self.narrow(k) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Reads the next [`sequences`](Self::sequences) as the part holds them, for every k. Returns false at the part's end.
+    pub fn read_whole(&mut self, part: &mut impl BufRead, packing: Packing) -> Result<bool, Fault> {
+        let ahead @ &[first, ..] = part.fill_buf()? else { return Ok(false) };
+        // The next chunk then comes from main memory while this one is scanned.
+        for line in (CHUNK_BASES / 4..CHUNK_BASES / 2).step_by(64) {
+            cpu::prefetch(ahead.as_ptr().wrapping_add(line));
+        }
+        let (label, length_min) = if first == LABELLED {
+            get_bytes(part, 2, &mut self.packed)?;
+            (ChunkLabel::decode(self.packed[1]), K_MIN)
+        } else if let PackedFor::OneK(k) = packing.packed_for {
+            (ChunkLabel { min_quality: packing.min_quality, is_continued: false }, k)
+        } else {
+            return Err(malformed("the input is not packed reads for every k"));
+        };
+        self.read_sequences(part, length_min)?;
+        require(label.min_quality == packing.min_quality, "the reads were packed with another min-quality")?;
+        require(!label.is_continued || self.lengths[0] >= REPEATED_BASES, NOT_READS)?;
+        self.is_continued = label.is_continued;
+        Ok(true)
+    }
+
+    #[allow(dead_code, reason = "the client's grouping is about to call it")]
+    pub fn sequences(&self) -> impl Iterator<Item = Sequence<'_>> {
+        sequences(&self.packed, &self.lengths, self.is_continued)
     }
 
     fn read_sequences(&mut self, part: &mut impl BufRead, length_min: u32) -> Result<(), Fault> {
@@ -103,40 +132,33 @@ impl ReadChunk {
         get_bytes(part, bases.div_ceil(4) as usize, &mut self.packed)
     }
 
-    /// Leaves out the first `skipped` bases, and then every sequence that is shorter than `k`.
-    fn narrow(&mut self, k: usize, skipped: usize) {
-        if skipped == 0 && self.lengths.iter().all(|&length| length >= k) {
-            return;
+    /// Leaves out the k-mers that a continuation repeats, and then every sequence that is shorter than `k`. Returns whether
+    /// any is left.
+    pub fn narrow(&mut self, k: u32) -> bool {
+        let skipped = if std::mem::take(&mut self.is_continued) { (K_MAX - k) as usize } else { 0 };
+        let has_kmer = |length: usize| length >= k as usize;
+        if skipped == 0 && self.lengths.iter().all(|&length| has_kmer(length)) {
+            return true;
         }
-        let mut whole = [0; CHUNK_BASES / 4 + size_of::<u64>()];
-        whole[..self.packed.len()].copy_from_slice(&self.packed);
-        self.packed.clear();
-        self.packed.resize(whole.len(), 0);
         self.lengths[0] -= skipped;
-        let mut start = skipped;
-        let mut kept = 0;
-        for &length in &self.lengths {
-            if length >= k {
-                append_bases(&whole, start..start + length, &mut self.packed, kept);
-                kept += length;
-            }
-            start += length;
+        self.narrowed.clear();
+        for sequence in sequences(&self.packed, &self.lengths, false).filter(|it| has_kmer(it.length)) {
+            self.narrowed.append(Sequence { start: sequence.start + skipped, ..sequence });
         }
-        self.lengths.retain(|&length| length >= k);
-        self.packed.truncate(kept.div_ceil(4));
+        self.lengths.retain(|&length| has_kmer(length));
+        self.packed.clear();
+        self.packed.extend_from_slice(self.narrowed.packed());
+        !self.lengths.is_empty()
     }
 }
 
-/// Copies some `bases` of `from` to the place `end` of `to`, which is zero from there on. Both have a word to spare.
-fn append_bases(from: &[u8], bases: Range<usize>, to: &mut [u8], mut end: usize) {
-    /// So many fit in a word, wherever in its first byte they start.
-    const STEP_BASES: usize = 28;
-    for start in bases.clone().step_by(STEP_BASES) {
-        let count = STEP_BASES.min(bases.end - start);
-        let word = u64::from_le_bytes(*from[start / 4..].first_chunk().expect("there is a word to spare"));
-        let step = word >> (2 * (start % 4)) & ((1 << (2 * count)) - 1);
-        let joined = u64::from(to[end / 4]) | step << (2 * (end % 4));
-        to[end / 4..][..size_of::<u64>()].copy_from_slice(&joined.to_le_bytes());
-        end += count;
-    }
+fn sequences<'a>(
+    packed: &'a [u8],
+    lengths: &[usize],
+    is_continued: bool,
+) -> impl Iterator<Item = Sequence<'a>> {
+    lengths.iter().scan(0, move |end, &length| {
+        let start = std::mem::replace(end, *end + length);
+        Some(Sequence { packed, start, length, is_continued: is_continued && start == 0 })
+    })
 }

@@ -4,12 +4,8 @@ use std::io;
 
 use assay_program::PartWriter;
 
-use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES};
-use crate::{
-    PackedFor, Packing, cpu,
-    format::frame::{END, put_varint},
-    params::K_MIN,
-};
+use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES, put_lengths};
+use crate::{PackedFor, Packing, cpu, params::K_MIN};
 
 const CHUNK_BASES_MIN: usize = 128;
 const _: () = assert!(CHUNK_BASES_MIN / 4 > REPEATED_BASES, "a sequence that is split has enough to repeat");
@@ -146,11 +142,7 @@ impl<'a, 'p> Packer<'a, 'p> {
                     ChunkLabel { min_quality: self.packing.min_quality, is_continued: self.is_continued };
                 part.extend([LABELLED, label.encode()]);
             }
-            for run in self.lengths.chunk_by(usize::eq) {
-                put_varint(part, run.len() as u64);
-                put_varint(part, run[0] as u64);
-            }
-            part.push(END);
+            put_lengths(part, &self.lengths);
             self.lengths.clear();
             let (fours, rest) = self.letters[..self.open].as_chunks::<4>();
             let start = part.len();

@@ -62,7 +62,8 @@ proptest! {
         let word = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base));
         reads.retain(|read| read.len() >= k as usize);
         let packed = reads.concat().chunks(4).map(|bases| word(bases) as u8).collect();
-        let chunk = ReadChunk { lengths: reads.iter().map(Vec::len).collect(), packed };
+        let mut chunk = ReadChunk::default();
+(chunk.lengths, chunk.packed) = (reads.iter().map(Vec::len).collect(), packed);
         let kmers = reads.iter().flat_map(|read| read.windows(k as usize));
         let mut expected: Vec<_> = kmers.flat_map(|kmer| copies(geometry, word(kmer))).collect();
         expected.sort();
