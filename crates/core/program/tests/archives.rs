@@ -215,6 +215,17 @@ fn every_cut_is_refused_also_between_two_members() {
 }
 
 #[test]
+fn a_tar_whose_last_members_are_still_zeros_is_refused() {
+    let mut whole = tar(&[TWO[0], ("a.bai", &[1; 2000]), ("b.fa", &FASTA.repeat(600_000))]);
+    whole[2048..].fill(0);
+    expect_refusal(file(&whole), "unfinished download");
+
+    let mut padded = tar(&TWO);
+    padded.resize(4 << 20, 0);
+    assert_eq!(read(&file(&padded)).unwrap(), "GATTACA CCAT ");
+}
+
+#[test]
 fn a_failure_to_read_is_not_taken_for_damage() {
     struct Failing;
     impl Read for Failing {

@@ -26,6 +26,8 @@ const MEMBERS_MAX: usize = 1 << 20;
 const NAME_LETTERS_MAX: usize = 200;
 /// So many of the members that were left out are named in the warning.
 const NOTES_NAMED_MAX: usize = 10;
+/// A tar's last record is filled with zeros. Records are 10 KiB by default, and a few MiB at most, on tapes.
+const PADDING_BYTES_MAX: usize = 4 << 20;
 const UNPACK: &str = "unpack the archive, and give its files of reads";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -191,11 +193,20 @@ struct Raw(Text);
 
 impl Raw {
     /// Only the zeros that fill a last block may follow an archive. Reading them also checks the compression around it.
+    ///
+    /// A download that was given its full size beforehand, and never finished, ends in zeros too. They pass for a tar's end marker.
     fn require_end(&mut self) -> io::Result<()> {
+        let mut padding_bytes = 0;
         loop {
             let rest = self.fill_buf().map_err(|error| explain("its end", error))?;
             if rest.iter().any(|&byte| byte != 0) {
                 let cause = "other bytes follow its end: it is damaged, or was joined to another file. Give each by itself";
+                return Err(Damaged(cause.into()).into());
+            }
+            padding_bytes += rest.len();
+            if padding_bytes > PADDING_BYTES_MAX {
+                let cause =
+                    "it ends in megabytes of zeros, as an unfinished download or copy does. Fetch it again";
                 return Err(Damaged(cause.into()).into());
             }
             match rest.len() {
