@@ -23,6 +23,7 @@
 
 mod cpu;
 mod format;
+pub mod group;
 mod job;
 mod kmer;
 #[cfg(feature = "lab")]

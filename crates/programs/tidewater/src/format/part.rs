@@ -6,7 +6,6 @@
 //!
 //! Chunks that are [packed for one k](PackedFor::OneK) lack the zero and the label, and go back `k - 1` bases.
 
-#[allow(dead_code, reason = "the client's grouping is about to call it")]
 mod group_coder;
 mod packer;
 mod sequence;
@@ -15,7 +14,6 @@ use std::io::BufRead;
 
 use assay_program::Fault;
 
-#[allow(unused_imports, reason = "the client's grouping is about to call it")]
 pub use self::group_coder::{Anchor, GroupCoder};
 use self::sequence::BaseWriter;
 pub use self::{

@@ -34,8 +34,6 @@ pub struct GroupCoder<'a, 'p> {
 impl<'a, 'p> GroupCoder<'a, 'p> {
     /// A longer sequence is written plain, so there is no point in grouping it.
     pub const SEQUENCE_BASES_MAX: usize = 1023;
-    /// A larger group is cut into groups of this size.
-    pub const GROUP_SEQUENCES_MAX: usize = 1 << 16;
 
     pub fn new(packing: Packing, part_bytes: usize, parts: &'a mut PartWriter<'p>) -> Self {
         let chunk_bases = part_bytes.saturating_mul(4).min(CHUNK_BASES);
