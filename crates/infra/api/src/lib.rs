@@ -41,8 +41,8 @@ pub use grid::{
 };
 pub use problem::{Cause, Problem};
 pub use profile::{
-    DroppedRuns, JobProfile, Limit, Period, ProfileQuery, ResourceUse, Roofline, StageProfile, TaskProfile,
-    TaskTimes,
+    DroppedRuns, JobProfile, Limit, Milestones, Period, ProfileQuery, ResourceUse, Roofline, StageProfile,
+    TaskProfile, TaskTimes,
 };
 pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,

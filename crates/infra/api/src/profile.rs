@@ -144,8 +144,37 @@ pub struct StageProfile {
     pub timed: u32,
     /// The mean over those.
     pub mean: TaskTimes,
+    /// When those first had an output.
+    #[serde(default)]
+    pub first_output: Milestones,
+    /// When they were last run or checked.
+    #[serde(default)]
+    pub finished: Milestones,
     /// The few that took longest, the longest first.
     pub slowest: Vec<TaskProfile>,
+}
+
+/// When a stage's tasks got somewhere, in seconds. Times during the upload are negative.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Milestones {
+    /// Half of them.
+    pub half_s: i64,
+    /// Nine tenths of them.
+    pub most_s: i64,
+    /// The last of them.
+    pub all_s: i64,
+}
+
+impl Milestones {
+    /// From each task's time. All are 0 if there is none.
+    pub fn of(times: impl Iterator<Item = i64>) -> Self {
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        let at = |percent: usize| {
+            times.get((times.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
+        };
+        Self { half_s: at(50), most_s: at(90), all_s: at(100) }
+    }
 }
 
 /// The times of one task.
@@ -155,7 +184,16 @@ pub struct TaskProfile {
     pub stage: String,
     /// Its place in the stage.
     pub index: u32,
-    /// Its times.
+    /// How many of its runs gave its output. It is over 1 if the output was lost or false.
+    #[serde(default)]
+    pub runs: u32,
+    /// When it first had an output. Times during the upload are negative.
+    #[serde(default)]
+    pub first_output_s: i64,
+    /// When it was last run or checked.
+    #[serde(default)]
+    pub finished_s: i64,
+    /// The times of its latest run.
     #[serde(flatten)]
     pub times: TaskTimes,
 }

@@ -53,7 +53,7 @@ impl Shared {
     }
 
     pub fn set_view(&self, view: Arc<View>) {
-        self.timelines().note_laps(&view.laps);
+        self.timelines().note_laps(&view.laps, unix_time());
         self.view.send_replace(view);
     }
 

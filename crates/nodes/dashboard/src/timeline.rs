@@ -21,7 +21,7 @@ use crate::{
 /// A longer timeline is thinned to half as many points, so that a job of a week takes no more room than one of two minutes.
 const POINTS_MAX: usize = 96;
 /// The jobs that have ended keep their timelines, the newest first, up to so many jobs and so many tasks. Each limit is
-/// about 20 MB.
+/// 20 to 30 MB.
 const ENDED_JOBS_MAX: usize = 1000;
 const ENDED_TASKS_MAX: usize = 1_000_000;
 
@@ -80,15 +80,15 @@ impl Timelines {
         }
     }
 
-    /// Adds the times of tasks. Call it with every report of the leader's.
-    pub fn note_laps(&mut self, laps: &Laps) {
+    /// Adds the times of tasks. Call it with every report of the leader's, and the Unix time.
+    pub fn note_laps(&mut self, laps: &Laps, now: u64) {
         for &(job, task, lap) in laps {
             let timeline = self.jobs.entry(job).or_default();
             if let Lap::Dropped { took_ms } = lap {
                 timeline.dropped.runs += 1;
                 timeline.dropped.milliseconds += u64::from(took_ms);
             }
-            Arc::make_mut(&mut timeline.tasks).note(task, lap);
+            Arc::make_mut(&mut timeline.tasks).note(task, lap, now);
             self.may_have_ended = true;
         }
     }
@@ -126,7 +126,7 @@ impl Timeline {
         let seconds = end.saturating_sub(job.submitted);
         let latest = (!self.points.is_empty()).then_some(self.usage);
         let usages: Vec<_> = self.points.iter().map(|point| point.3).chain(latest).collect();
-        let tasks = query.tasks_from.into_iter().flat_map(|from| self.tasks.tasks(&job.pipeline, from));
+        let tasks = query.tasks_from.into_iter().flat_map(|from| self.tasks.tasks(job, from));
         JobProfile {
             seconds,
             has_ended: job.ending.is_some(),
@@ -134,7 +134,7 @@ impl Timeline {
             resources: limits::resources(self.usage.busy),
             periods: limits::periods(&usages, seconds),
             dropped: self.dropped,
-            stages: self.tasks.stages(&job.pipeline),
+            stages: self.tasks.stages(job),
             tasks: tasks.take(ProfileQuery::TASKS_MAX).collect(),
         }
     }

@@ -1,6 +1,6 @@
 //! What `assay job profile` prints.
 
-use assay_api::{JobProfile, Period, StageProfile, TaskProfile, TaskTimes};
+use assay_api::{JobProfile, Milestones, Period, StageProfile, TaskProfile, TaskTimes};
 
 use super::show::{dropped_runs, table};
 
@@ -12,7 +12,12 @@ pub fn text(profile: &JobProfile) -> String {
         format!("{} s\t{} s\t{:.0}%\t{}", it.from_s, it.to_s, 100.0 * it.utilization, it.limit.describe())
     };
     let stage = |it: &StageProfile| format!("{}\t{} of {}\t{}", it.name, it.timed, it.tasks, times(it.mean));
-    let task = |it: &&TaskProfile| format!("{}\t{}\t{}", it.stage, it.index, times(it.times));
+    let ends = |it: &StageProfile| {
+        let Milestones { half_s, most_s, all_s } = it.finished;
+        format!("{}\t{half_s} s\t{most_s} s\t{all_s} s", it.name)
+    };
+    let begun: Vec<_> = stages.iter().filter(|it| it.timed > 0).cloned().collect();
+    let task = |it: &&TaskProfile| format!("{}\t{}\t{}\t{}", it.stage, it.index, times(it.times), it.runs);
     let (heading, listed): (_, Vec<_>) = if tasks.is_empty() {
         ("SLOWEST OF", stages.iter().flat_map(|it| &it.slowest).collect())
     } else {
@@ -22,7 +27,8 @@ pub fn text(profile: &JobProfile) -> String {
         headline(profile) + &dropped_runs(profile.dropped),
         table("FROM\tTO\tBUSY\tTHE LIMIT", periods, "", period),
         table(&format!("MEAN OF\tTASKS\t{TIMES}"), stages, "", stage),
-        table(&format!("{heading}\tTASK\t{TIMES}"), &listed, "", task),
+        table("FINISHED\tHALF\t90%\tALL", &begun, "", ends),
+        table(&format!("{heading}\tTASK\t{TIMES}\tRUNS"), &listed, "", task),
     ];
     parts.into_iter().filter(|it| !it.is_empty()).collect::<Vec<_>>().join("\n\n")
 }

@@ -91,7 +91,8 @@ fn views() -> (serde_json::Value, serde_json::Value, JobProfile) {
     };
     (0..3600).for_each(|second| timelines.record(&ledger, &activity_at(second), NOW + second));
     let ran = |index| Lap::Ran { queueing_ms: 1000, fetching_ms: 100 * index, computing_ms: 9000 };
-    timelines.note_laps(&(0..2000).map(|index| (JOB, TaskId::new(1, index), ran(index))).collect());
+    timelines
+        .note_laps(&(0..2000).map(|index| (JOB, TaskId::new(1, index), ran(index))).collect(), NOW + 1800);
     let activities = activity_at(3600);
     let job = JobView::of(&ledger, ledger.job(JOB).unwrap(), activities.get(&JOB), timelines.of(JOB));
     let profile = timelines.of(JOB).profile(ledger.job(JOB).unwrap(), NOW + 3600, Default::default());

@@ -67,6 +67,7 @@ pub struct Timed {
     pub cpu: Cpu,
     /// Requests that failed count too, for as long as they took.
     pub status_p99_ms: f64,
+    pub status_median_ms: f64,
     pub eta_errors: EtaErrors,
 }
 
@@ -168,14 +169,16 @@ impl Timed {
         }
         let cpu = Cpu { coordinators, notaries, workers, client: client.as_secs_f64() };
         latencies.sort();
-        let status_p99_ms =
-            latencies.get(latencies.len() * 99 / 100).map_or(0.0, |it| it.as_secs_f64() * 1e3);
+        let [status_median_ms, status_p99_ms] = [50, 99].map(|percent| {
+            latencies.get(latencies.len() * percent / 100).map_or(0.0, |it| it.as_secs_f64() * 1e3)
+        });
         Ok(Self {
             status,
             seconds: wall.as_secs_f64(),
             upload_seconds: upload.wall.as_secs_f64(),
             cpu,
             status_p99_ms,
+            status_median_ms,
             eta_errors: timeline.eta_errors(wall),
         })
     }
@@ -191,6 +194,7 @@ impl Timed {
             "upload_seconds": self.upload_seconds,
             "cpu_seconds": self.cpu,
             "status_p99_ms": self.status_p99_ms,
+            "status_median_ms": self.status_median_ms,
             "eta_errors": self.eta_errors,
             "failure": self.status.failure,
             "widths": widths,

@@ -26,11 +26,12 @@ use crate::{
 };
 
 pub const PROGRESS_FILE: &str = "progress.jsonl";
+pub const PROFILE_FILE: &str = "profile.json";
 const RECORD_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Gets logs/progress.jsonl, and the result if that is checked
+    /// Gets logs/progress.jsonl and logs/profile.json, and the result if that is checked
     dir: PathBuf,
     #[arg(long, value_name = "FILE")]
     plan: PathBuf,
@@ -105,6 +106,8 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
         Ok(())
     })?;
     record(Some(&timed.status))?;
+    let profile = block_on(cluster.client().profile(timed.status.id, true))?;
+    fs::write(args.dir.join("logs").join(PROFILE_FILE), serde_json::to_vec(&profile)?)?;
 
     let operator_bytes = operator_bytes(&cluster);
     payload.see(&timed.status);

@@ -3,6 +3,7 @@
 //! No host ever runs a command on another. All get a copy of one [`HostsPlan`], from which each works out its own part.
 
 mod job;
+mod phases;
 mod plan;
 mod record;
 mod timeline;

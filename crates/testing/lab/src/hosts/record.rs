@@ -13,7 +13,7 @@ use walkdir::WalkDir;
 
 use crate::{
     Cluster, Metrics, Node, Role,
-    cluster::{cores::Ticks, process::memory_bytes},
+    cluster::{LinkRates, cores::Ticks, process::memory_bytes},
 };
 
 pub const USAGE_FILE: &str = "usage.jsonl";
@@ -31,6 +31,9 @@ pub struct HostUsage {
     pub cores_used: f64,
     /// On every network interface but loopback.
     pub sent_bytes: u64,
+    /// The time for which some process waited for a disk. It is 0 on a kernel that does not count that.
+    #[serde(default)]
+    pub disk_wait_seconds: f64,
     pub nodes: Vec<NodeUsage>,
 }
 
@@ -46,12 +49,25 @@ pub struct NodeUsage {
     pub traffic: NodeTraffic,
     /// What a coordinator has got from workers and notaries.
     pub messages: u64,
+    /// A worker's line, if it is limited.
+    pub link: Option<LinkRates>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct NodeTraffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// What a notary has taken in from clients.
+    #[serde(default)]
+    pub uploaded_bytes: u64,
+    /// A worker's attempts under way.
+    #[serde(default)]
+    pub attempts: Vec<Attempt>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Attempt {
+    pub stage: String,
 }
 
 pub struct UsageRecorder {
@@ -87,6 +103,7 @@ impl UsageRecorder {
                 host: self.host.clone(),
                 cores_used: self.last.1.busy_share_since(before),
                 sent_bytes: interfaces_sent_bytes(),
+                disk_wait_seconds: disk_wait_seconds().unwrap_or_default(),
                 nodes: cluster.manifest().nodes.iter().map(|node| usage_of(cluster, node)).collect(),
             };
             self.file.write_all((serde_json::to_string(&usage)? + "\n").as_bytes())?;
@@ -110,6 +127,7 @@ fn usage_of(cluster: &Cluster, node: &Node) -> NodeUsage {
         disk_bytes: files.map(|file| file.len()).sum(),
         traffic: traffic.unwrap_or_default(),
         messages: coordinator_messages(cluster, node).unwrap_or(0),
+        link: node.link,
     }
 }
 
@@ -117,8 +135,13 @@ fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<NodeTraffic> {
     let notary = cluster.roster().notaries.iter().find(|notary| notary.name == node.name)?;
     let metrics = Metrics::scrape_trusting(&notary.url, &[], &cluster.manifest().token).ok()?;
     let bytes =
-        |way: &str| metrics.get(&format!("assay_notary_{way}_workers_bytes_total")).ok().map(|it| it as u64);
-    Some(NodeTraffic { sent_bytes: bytes("to")?, received_bytes: bytes("from")? })
+        |kind: &str| metrics.get(&format!("assay_notary_{kind}_bytes_total")).ok().map(|it| it as u64);
+    Some(NodeTraffic {
+        sent_bytes: bytes("to_workers")?,
+        received_bytes: bytes("from_workers")?,
+        uploaded_bytes: bytes("input")?,
+        attempts: Vec::new(),
+    })
 }
 
 fn coordinator_messages(cluster: &Cluster, node: &Node) -> Option<u64> {
@@ -130,6 +153,12 @@ fn coordinator_messages(cluster: &Cluster, node: &Node) -> Option<u64> {
             .get("assay_runner_messages_total")
             .ok()? as u64,
     )
+}
+
+/// From Linux's pressure stall information, whose first line ends with a total in microseconds.
+fn disk_wait_seconds() -> Option<f64> {
+    let pressure = fs::read_to_string("/proc/pressure/io").ok()?;
+    Some(pressure.lines().next()?.rsplit_once("total=")?.1.parse::<f64>().ok()? / 1e6)
 }
 
 fn interfaces_sent_bytes() -> u64 {

@@ -8,11 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use assay_api::JobProfile;
 use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
 
 use super::{
-    job::{PROGRESS_FILE, ProgressLine},
+    job::{PROFILE_FILE, PROGRESS_FILE, ProgressLine},
+    phases,
     record::{HostUsage, NodeUsage, USAGE_FILE},
 };
 use crate::Role;
@@ -32,10 +34,12 @@ pub struct Args {
 }
 
 /// Everything that was recorded. Times count from the start of the upload.
-struct GatheredLogs {
-    seconds: f64,
-    progress: Vec<ProgressLine>,
-    hosts: Vec<Vec<HostUsage>>,
+pub(super) struct GatheredLogs {
+    pub seconds: f64,
+    /// The Unix time from which the others count.
+    pub began: f64,
+    pub progress: Vec<ProgressLine>,
+    pub hosts: Vec<Vec<HostUsage>>,
 }
 
 /// Some series in one unit, each with a value for every step of time.
@@ -47,6 +51,10 @@ struct Panel {
 pub fn run(args: &Args) -> Result<()> {
     let records = GatheredLogs::read(&args.dir)?;
     print!("{}\n{}", table(records.seconds, &records.panels(TABLE_ROWS)), records.totals());
+    // A job that was stopped has no profile.
+    for profile in read_all::<JobProfile>(&args.dir, PROFILE_FILE)?.into_iter().flatten() {
+        print!("\n{}", phases::tables(&records, &profile));
+    }
     if let Some(svg) = &args.svg {
         let drawing = drawing(records.seconds, &records.panels(DRAWING_POINTS));
         fs::write(svg, drawing).with_context(|| format!("cannot write {}", svg.display()))?;
@@ -71,7 +79,7 @@ impl GatheredLogs {
         let began = progress[0].time;
         progress.iter_mut().for_each(|line| line.time -= began);
         hosts.iter_mut().flatten().for_each(|line| line.time -= began);
-        Ok(Self { seconds: progress[progress.len() - 1].time, progress, hosts })
+        Ok(Self { seconds: progress[progress.len() - 1].time, began, progress, hosts })
     }
 
     /// A figure of each node with this role, over time.
