@@ -140,7 +140,7 @@ fn machines(logs: &GatheredLogs, period: Range<f64>) -> String {
     let (notaries, workers) =
         (intervals(logs, Role::Notary, &period), intervals(logs, Role::Worker, &period));
     let mbit = |total: fn(&NodeUsage) -> u64| {
-        notaries.iter().map(|it| it.growth(total)).sum::<f64>()
+        notaries.iter().fold(0.0, |sum, it| sum + it.growth(total))
             / (period.end - period.start).max(1.0)
             / bytes_per_second(1.0)
     };
