@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use memchr::memchr2;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use twox_hash::{
     XxHash3_128,
@@ -46,37 +47,55 @@ impl<'de> Deserialize<'de> for Fingerprint {
 }
 
 /// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
-/// The third line counts as a bare `+`, since some programs repeat the name there and others drop it.
+/// Only what survives a conversion to BAM and back counts: the first line is cut to [the read's name](name), and the third to a bare `+`.
 #[derive(Default)]
 pub struct Fingerprinter {
     sum: Option<Fingerprint>,
     /// The record that comes in pieces, and the number of its present line.
     open: Option<(RawHasher<&'static [u8; DEFAULT_SECRET_LENGTH]>, usize)>,
-    /// A copy of the last read whose third line had to be shortened.
+    /// The start of that record's first line, until the line has ended.
+    header: Vec<u8>,
+    /// A copy of the last read whose lines had to be cut.
     shortened: Vec<u8>,
 }
 
-impl Fingerprinter {
-    /// Adds a whole read, each of whose lines ends in LF alone.
-    #[inline(always)]
-    pub(crate) fn add_read(&mut self, text: &[u8]) {
-        self.add(XxHash3_128::oneshot(text.trim_ascii_end()));
-    }
+/// BAM allows 254.
+const NAME_BYTES_MAX: usize = 1024;
 
-    /// Likewise for a read of FASTQ, whose third line has this range of `text`.
+/// A header line without its comment, and without the `/1` or `/2` of a mate.
+#[inline(always)]
+fn name(header: &[u8]) -> &[u8] {
+    let header = &header[..header.len().min(NAME_BYTES_MAX)];
+    match &header[..memchr2(b' ', b'\t', header).unwrap_or(header.len())] {
+        [name @ .., b'/', b'1' | b'2'] | name => name,
+    }
+}
+
+impl Fingerprinter {
+    /// Adds a whole read, each of whose lines ends in LF alone. Its first line has `header_bytes`, and in FASTQ, its third line
+    /// has the range `separator`.
     #[inline(always)]
-    pub(crate) fn add_fastq_read(&mut self, text: &[u8], separator: Range<usize>) {
-        if separator.len() == 1 {
-            return self.add_read(text);
-        }
-        self.shortened.clear();
-        self.shortened.extend_from_slice(&text[..=separator.start]);
-        self.shortened.extend_from_slice(&text[separator.end..]);
-        self.add(XxHash3_128::oneshot(self.shortened.trim_ascii_end()));
+    pub(crate) fn add_read(&mut self, text: &[u8], header_bytes: usize, separator: Option<Range<usize>>) {
+        let name = name(&text[..header_bytes]);
+        let after_plus = separator.map_or(text.len()..text.len(), |line| line.start + 1..line.end);
+        let kept = if name.len() == header_bytes && after_plus.is_empty() {
+            text
+        } else {
+            self.shortened.clear();
+            for stretch in [name, &text[header_bytes..after_plus.start], &text[after_plus.end..]] {
+                self.shortened.extend_from_slice(stretch);
+            }
+            &self.shortened
+        };
+        self.add(XxHash3_128::oneshot(kept.trim_ascii_end()));
     }
 
     /// Takes the next stretch of a read, as [`Records::text`](crate::text::Records::text) does.
     pub(crate) fn update_line(&mut self, line: Line, text: &[u8]) {
+        if line == Line::Header {
+            return self.header.extend(text.iter().take(NAME_BYTES_MAX - self.header.len()));
+        }
+        self.end_header();
         let (hasher, at) = self.open_record();
         let ends = &b"\n\n\n"[std::mem::replace(at, line as usize)..line as usize];
         hasher.write(ends);
@@ -85,6 +104,13 @@ impl Fingerprinter {
             Line::Separator => hasher.write(b"+"),
             _ => hasher.write(text),
         }
+    }
+
+    fn end_header(&mut self) {
+        let mut header = std::mem::take(&mut self.header);
+        self.update(name(&header));
+        header.clear();
+        self.header = header;
     }
 
     /// Takes the next bytes of a file that is not of reads. Their order may matter, so the whole file is one record.
@@ -99,6 +125,7 @@ impl Fingerprinter {
     }
 
     pub(crate) fn end_record(&mut self) {
+        self.end_header();
         if let Some((hasher, _)) = self.open.take() {
             self.add(hasher.finish_128());
         }

@@ -6,13 +6,15 @@ use crate::{Fingerprint, InputSummary, Sha256, stem_and_ending};
 
 /// The files that have been read so far, each under the number of its group, such as a result, a dataset or a source.
 ///
-/// Two are the same if they share a fingerprint. Names count only where one of the two has none. Then they are the same if they share a
+/// Two are the same if they share a fingerprint. Two neighbours' fingerprints together count as one more, so that a BAM is known
+/// beside its pair of FASTQ files. Names count only where one of the two has none. Then they are the same if they share a
 /// checksum; if they have as many records, and names that differ only in a compressor's ending; or if they have no kind of hash in
 /// common, and an equal name, size and number of records. A file with no records repeats nothing.
 #[derive(Default)]
 pub struct SeenFiles<'a> {
     marks: BTreeMap<Mark<'a>, InGroup<'a>>,
     by_stem: BTreeMap<(&'a OsStr, u64), Packings<'a>>,
+    last: Option<Fingerprint>,
 }
 
 /// Files of one stem and number of records, by their compressor's ending, and by whether they lack fingerprints.
@@ -37,8 +39,11 @@ impl<'a> SeenFiles<'a> {
         }
         let kinds = u8::from(file.sha256.is_some()) | u8::from(!file.fingerprints.is_empty()) << 1;
         let label = |kinds| Mark::Label(&file.name, file.bytes, file.records, kinds);
+        let pairs: Vec<_> =
+            file.fingerprints.iter().filter_map(|&it| Some(self.last.replace(it)?.plus(it))).collect();
         let hashes = || {
-            file.fingerprints.iter().copied().map(Mark::Fingerprint).chain(file.sha256.map(Mark::Checksum))
+            let fingerprints = file.fingerprints.iter().chain(&pairs).copied();
+            fingerprints.map(Mark::Fingerprint).chain(file.sha256.map(Mark::Checksum))
         };
         let repeated = hashes()
             .chain((0..4).filter(|other| other & kinds == 0).map(label))

@@ -176,7 +176,7 @@ impl<R: Records> Parser<'_, R> {
             && let before = rest
             && let Some([header, bases]) = split_off_fasta_record(&mut rest)
         {
-            self.fingerprint.add_read(&before[..before.len() - rest.len()]);
+            self.fingerprint.add_read(&before[..before.len() - rest.len()], header.len(), None);
             outcome = (self.records.text(Line::Header, header).map(|()| lines += 1))
                 .and_then(|()| self.records.text(Line::Sequence, bases).map(|()| lines += 1))
                 .and_then(|()| self.records.end_record());
@@ -211,7 +211,7 @@ impl<R: Records> Parser<'_, R> {
             && let Some([header, bases, separator, qualities]) = split_off_fastq_record(&mut rest)
         {
             let (text, plus) = (&before[..before.len() - rest.len()], header.len() + bases.len() + 2);
-            self.fingerprint.add_fastq_read(text, plus..plus + separator.len());
+            self.fingerprint.add_read(text, header.len(), Some(plus..plus + separator.len()));
             outcome = (self.records.text(Line::Header, header))
                 .and_then(|()| self.records.text(Line::Sequence, bases))
                 .and_then(|()| self.records.text(Line::Separator, separator))

@@ -65,6 +65,34 @@ fn a_name_after_the_plus_changes_no_fingerprint() {
 }
 
 #[test]
+fn comments_and_the_marks_of_mates_change_no_fingerprint() {
+    for record in ["@NAME\nBASES\n+\nBASES\n", ">NAME\nBASES\n"] {
+        let file = |after: &str| {
+            reads(|name, bases| record.replace("NAME", &format!("{name}{after}")).replace("BASES", &bases))
+                .concat()
+        };
+        for after in [" 1:N:0:ACGT", "/1", "/2\tRG:Z:a", &" long".repeat(300)] {
+            for same in [file(after), file(after).replace('\n', "\r\n")] {
+                assert_eq!(read(same).fingerprints, read(file("")).fingerprints, "{after}");
+            }
+        }
+        assert_ne!(read(file("/3")).fingerprints, read(file("")).fingerprints);
+    }
+}
+
+#[test]
+fn a_file_that_has_both_mates_repeats_their_two_files() {
+    let [first, second, both, other] =
+        [">a 1\nAC\n", ">a 2\nGT\n", ">a/1\nAC\n>a/2\nGT\n", ">b\nAC\n"].map(read);
+    for files in
+        [[&first, &second, &other, &both], [&both, &other, &first, &second], [&other, &both, &second, &first]]
+    {
+        assert!(SeenFiles::shared_by(files.map(Clone::clone).chunks(1)).is_some());
+    }
+    assert_eq!(SeenFiles::shared_by([first, second, other].chunks(1)), None);
+}
+
+#[test]
 fn a_file_repeats_no_other_whose_names_bases_or_qualities_differ_and_an_empty_one_none() {
     let files = [
         "@a\nAC\n+\nII\n@b\nGT\n+\nII\n",
