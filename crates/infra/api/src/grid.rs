@@ -1,5 +1,7 @@
 //! The grid as a whole: its own machines, its volunteers, and its convictions.
 
+use std::collections::BTreeMap;
+
 use assay_commitment::NodeId;
 use assay_protocol::Build;
 use serde::{Deserialize, Serialize};
@@ -89,6 +91,9 @@ pub struct ClusterStatus {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub forgotten_jobs: Vec<assay_dataflow::JobId>,
+    /// For each of this coordinator's programs, such as `tidewater 7`, how many of the workers that are connected to it have that too.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub workers_by_program: BTreeMap<String, u64>,
 }
 
 /// A format to activate, or the one that is active afterwards.

@@ -14,7 +14,7 @@ pub struct BuiltInCatalog {
 
 impl Catalog for BuiltInCatalog {
     fn programs(&self) -> Vec<(&'static str, u32)> {
-        let versions = [assay_tidewater::ONE_K_VERSION, assay_tidewater::VERSION];
+        let versions = assay_tidewater::VERSIONS;
         [versions.map(|version| (assay_tidewater::NAME, version)).into(), self.sandbox.programs()].concat()
     }
 

@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V6: &str = "6c94dd9ce40fb3b1dcc9351200238138cfc14731301525b147857b3b669b80ff";
+const TIDEWATER_V7: &str = "f364588b8a436aaff03ccd031572099faffe2667466db8f5fdb0407d8281f8b5";
 const SANDBOX_V7: &str = "5829462d5e8de110d7d63da1e878dd0dfe2fece15aef42326b05f9bf6f1c15d9";
 
 macro_rules! vector {
@@ -25,7 +25,7 @@ const READS: [(&str, &[u8]); 2] = [vector!("reads-1.fq"), vector!("reads-2.fq.gz
 const WIDTHS: Overrides = Overrides { mappers: Some(1), reducers: Some(2), graph_tasks: Some(2) };
 
 pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
-    Ok(vec![tidewater(assay_tidewater::VERSION, TIDEWATER_V6)?, sandbox()?])
+    Ok(vec![tidewater(assay_tidewater::VERSION, TIDEWATER_V7)?, sandbox()?])
 }
 
 fn tidewater(version: u32, fingerprint: &str) -> anyhow::Result<KnownAnswer> {
@@ -73,9 +73,15 @@ mod tests {
 
     #[tokio::test]
     async fn tidewater_writes_the_bytes_that_its_version_always_has() {
-        check(tidewater(6, TIDEWATER_V6).unwrap())
+        check(tidewater(7, TIDEWATER_V7).unwrap())
             .await
             .expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn the_tidewater_of_release_0_8_0_still_writes_its_bytes() {
+        let known = tidewater(6, "6c94dd9ce40fb3b1dcc9351200238138cfc14731301525b147857b3b669b80ff");
+        check(known.unwrap()).await.unwrap();
     }
 
     #[tokio::test]
@@ -100,7 +106,7 @@ mod tests {
 
     #[tokio::test]
     async fn other_intermediate_bytes_fail_though_the_result_is_the_same() {
-        let mut known = tidewater(6, TIDEWATER_V6).unwrap();
+        let mut known = tidewater(7, TIDEWATER_V7).unwrap();
         known.pipeline.stages[0].tasks += 1;
         assert!(check(known).await.unwrap_err().to_string().contains("its outputs hash to"));
     }

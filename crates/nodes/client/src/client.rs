@@ -52,7 +52,7 @@ pub struct ClientSettings {
 pub struct Client {
     pub(crate) http: reqwest::Client,
     pub(crate) coordinators: Arc<Failover>,
-    token: Arc<str>,
+    pub(crate) token: Arc<str>,
     /// Tells the grid from any other that has had the same URLs.
     grid: Hash,
     /// Set within [`Self::edit`].

@@ -22,6 +22,7 @@ mod failover;
 mod fetch;
 mod flow;
 mod input;
+mod kernel_version;
 mod keys;
 mod known;
 mod link_time;

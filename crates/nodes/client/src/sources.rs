@@ -35,11 +35,12 @@ impl Client {
         let (planner, fleet) = (TidewaterPlanner { params, ..Default::default() }, self.fleet().await?);
         let declared = Vec::from_iter(room.declared_bytes.map(declared_sample));
         let expected_bytes = planner.guess_stored_bytes(&declared);
-        let draft = if declared.is_empty() {
+        let mut draft = if declared.is_empty() {
             planner.draft(UNKNOWN_SIZE, fleet)
         } else {
             planner.draft_for_declared(&declared, fleet)
         };
+        self.fit_version(&mut draft.program, &[]).await?;
         let input_bytes = planner.likely_stored_bytes(&declared);
         check_size(
             &draft,

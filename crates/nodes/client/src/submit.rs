@@ -19,7 +19,6 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
-use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
@@ -175,10 +174,7 @@ impl Client {
         }
         let samples = request.samples(&measured);
         let mut draft = valid(request.draft(&samples, fleet))?;
-        let packings =
-            request.datasets.iter().flat_map(|it| &it.packed_by).filter(|by| by.name == draft.program.name);
-        let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
-        draft.program.version = versions_max.fold(draft.program.version, u32::min);
+        self.fit_version(&mut draft.program, &request.datasets).await?;
         request.check_can_recut(&draft, catalog)?;
         if let Some(doubted) = request.all_datasets().into_iter().find(|it| !it.read_as_today) {
             self.check_doubted(&format!("dataset {}", doubted.dataset.id), request.room.assume_sound).await?;

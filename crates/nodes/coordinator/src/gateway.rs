@@ -18,7 +18,7 @@ mod uplink;
 pub(crate) mod validation;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -151,6 +151,19 @@ impl Gateway {
             })
         };
         sessions.iter().filter_map(describe).collect()
+    }
+
+    /// How many of those workers have each of this coordinator's programs. One that nobody has is left out.
+    pub fn workers_by_program(&self, members: &Members) -> BTreeMap<String, u64> {
+        let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+        let workers = Vec::from_iter(
+            sessions.iter().filter(|it| it.cores().is_some() && members.admit(it.runner).is_ok()),
+        );
+        let count = |program: &assay_protocol::ProgramVersion| {
+            let able = workers.iter().filter(|worker| worker.terms.build.programs.contains(program)).count();
+            (able > 0).then(|| (program.to_string(), able as u64))
+        };
+        self.shared.build.programs.iter().filter_map(count).collect()
     }
 
     fn sessions(&self) -> MutexGuard<'_, Sessions> {

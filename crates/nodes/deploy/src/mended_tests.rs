@@ -35,6 +35,7 @@ fn finish_rotation(grid: &mut Grid) -> anyhow::Result<()> {
         backup: None,
         retention_paused: false,
         forgotten_jobs: Vec::new(),
+        workers_by_program: Default::default(),
     };
     grid.finish_rotation(&GridStatus([nobody.clone(), nobody]))
 }

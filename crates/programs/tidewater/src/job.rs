@@ -9,7 +9,7 @@ use assay_dataflow::{Extra, Pipeline, TaskId, share};
 use assay_program::Fault;
 
 use crate::{
-    NAME, ONE_K_VERSION, Packing, Params, VERSION,
+    NAME, Packing, Params, VERSION, VERSIONS,
     format::{malformed, require},
     kmer::{BUCKETS, Geometry},
     plan::{self, GRAPH, SHUFFLE},
@@ -26,7 +26,7 @@ pub struct KmerJob {
 impl KmerJob {
     pub fn new(pipeline: &Pipeline) -> Result<Self, Fault> {
         let program = &pipeline.program;
-        if program.name != NAME || ![ONE_K_VERSION, VERSION].contains(&program.version) {
+        if program.name != NAME || !VERSIONS.contains(&program.version) {
             let cause = format!("this build runs {NAME} {VERSION}, not {} {}", program.name, program.version);
             return Err(io::Error::other(cause).into());
         }

@@ -56,7 +56,11 @@ pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
 /// The version of the kernels. It changes whenever any byte of any task's output could.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
+/// The version of release 0.8.0. It lacks [grouped reads](Packing::may_be_grouped).
+pub const UNGROUPED_VERSION: u32 = 6;
+/// The versions that this build runs.
+pub const VERSIONS: [u32; 3] = [ONE_K_VERSION, UNGROUPED_VERSION, VERSION];
 /// The version whose parts are [packed for one k](PackedFor::OneK), and whose tables have seals of their own. Stored parts of that
 /// kind do not say which k that was, so only a job of this version reads them.
 pub const ONE_K_VERSION: u32 = 5;

@@ -3,7 +3,7 @@
 use assay_dataflow::ProgramRef;
 
 use crate::{
-    NAME, ONE_K_VERSION, Params, VERSION,
+    NAME, ONE_K_VERSION, Params, UNGROUPED_VERSION, VERSION,
     params::{PHRED_33, PHRED_64},
 };
 
@@ -16,6 +16,8 @@ pub struct Packing {
     pub min_quality: u8,
     /// Whether FASTQ was taken for Phred+64.
     pub is_phred_64: bool,
+    /// Whether parts may hold groups of overlapping reads, which the versions before [`VERSION`] cannot decode.
+    pub may_be_grouped: bool,
 }
 
 /// The lengths of k-mer that can be counted from some parts.
@@ -65,12 +67,13 @@ impl Packing {
     pub fn of(program: &ProgramRef) -> Option<Self> {
         let params = Params::from_json(&program.params).ok()?;
         let packed_for = match (program.name.as_str(), program.version) {
-            (NAME, VERSION) => PackedFor::EveryK,
+            (NAME, UNGROUPED_VERSION | VERSION) => PackedFor::EveryK,
             (NAME, ONE_K_VERSION) => PackedFor::OneK(params.k),
             _ => return None,
         };
         let is_phred_64 = params.quality_offset == Some(PHRED_64);
-        Some(Self { packed_for, min_quality: params.min_quality_in_phred_33(), is_phred_64 })
+        let may_be_grouped = program.version > UNGROUPED_VERSION;
+        Some(Self { packed_for, min_quality: params.min_quality_in_phred_33(), is_phred_64, may_be_grouped })
     }
 
     /// Checks that counting such parts with `params` gives the result of the original files.
@@ -89,6 +92,11 @@ impl Packing {
             return Err(WrongPacking::QualityOffset(offset));
         }
         Ok(())
+    }
+
+    /// The earliest version of the program that reads such parts.
+    pub fn version_min(&self) -> u32 {
+        if self.may_be_grouped { VERSION } else { ONE_K_VERSION }
     }
 
     /// The latest version of the program that reads such parts. A job takes the least of those of its inputs.

@@ -32,5 +32,13 @@ pub fn can_read(reader: &ProgramRef, packed_by: &ProgramRef) -> Result<(), Strin
     if reader.version > packing.version_max() {
         return Err(format!("only version {} of the program reads its parts", packing.version_max()));
     }
+    if reader.version < packing.version_min() {
+        return Err(format!(
+            "its parts need version {} of the program, and this job has version {}. Upgrade assay, or if the job also reads a \
+             dataset of an earlier release, upload that one's files again",
+            packing.version_min(),
+            reader.version
+        ));
+    }
     Ok(())
 }

@@ -81,6 +81,30 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
 }
 
 #[test]
+fn a_new_client_submits_the_new_kernel_once_the_hosts_and_half_of_the_workers_have_it() {
+    let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 3", "200K");
+    let version_of_a_job = |grid: &Upgrade| {
+        let submitted =
+            grid.new_client(["job", "submit", "--json"]).args(grid.reads.args("")).succeed().unwrap();
+        let submitted: serde_json::Value = serde_json::from_str(&submitted).unwrap();
+        let job = serde_json::from_value(submitted["id"].clone()).unwrap();
+        grid.reads.expect_result(&grid.cluster, job);
+        let receipt = fs::read(fetch(&grid.cluster, job).join("receipt.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&receipt).unwrap()["program"]["version"].clone()
+    };
+    assert_eq!(version_of_a_job(&grid), 6);
+    grid.install_on_host(0, &assay());
+    grid.cluster.install("worker-0", &assay()).unwrap();
+    assert_eq!(version_of_a_job(&grid), 6);
+    grid.activate().unwrap();
+    grid.cluster.await_workers(3).unwrap();
+    assert_eq!(version_of_a_job(&grid), 6);
+    grid.cluster.install("worker-1", &assay()).unwrap();
+    grid.cluster.await_workers(3).unwrap();
+    assert_eq!(version_of_a_job(&grid), 7);
+}
+
+#[test]
 fn no_store_is_saved_while_it_is_being_migrated() {
     let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 0", "100K");
     grid.install_on_host(0, &assay());

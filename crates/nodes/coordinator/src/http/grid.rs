@@ -47,7 +47,11 @@ pub async fn health(State(shared): Api) -> Result<Response, Problem> {
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.
 #[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = ClusterStatus)))]
-pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<ClusterStatus> {
+pub async fn cluster(
+    State(shared): Api,
+    Extension(gateway): Extension<Arc<Gateway>>,
+    headers: HeaderMap,
+) -> JsonReply<ClusterStatus> {
     auth::authorize_diagnosis(&shared, &headers).await?;
     // A coordinator that has been retired from the grid has no link to the leader, and would show a grid with nobody online.
     if let retired @ MemberHealth::Retired = shared.replica.health() {
@@ -86,6 +90,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
         retention_paused: shared.replica.peek(|ledger| ledger.awaits_confirmation()),
         forgotten_jobs: shared.replica.peek(|ledger| shared.notary_alerts.forgotten_jobs(ledger)),
+        workers_by_program: shared.replica.peek(|ledger| gateway.workers_by_program(ledger.members())),
     }))
 }
 

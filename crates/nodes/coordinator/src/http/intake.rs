@@ -45,6 +45,10 @@ pub async fn open(
         )));
     }
     check_client(&headers, &draft)?;
+    // Until then some notary may be of release 0.8.0, or go back to it, and could not read the job's parts.
+    if submitter.ledger.format() < 8 && draft.program.name == "tidewater" && draft.program.version == 7 {
+        return Err(invalid("this grid runs tidewater 7 only after `assay cluster activate`"));
+    }
     check_name("the key", &key, KEY_BYTES_MAX)?;
     let made = submitter.ledger.id_of_key(&submitter.name, &key).and_then(|id| submitter.ledger.job(id));
     if let Some(job) = made.filter(|job| doubted_inputs::is_unvouched(&submitter.ledger, job.id)) {

@@ -35,6 +35,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value, profile: Job
             backup: None,
             retention_paused: false,
             forgotten_jobs: Vec::new(),
+            workers_by_program: Default::default(),
         }))
     };
     let explanation = Explanation {

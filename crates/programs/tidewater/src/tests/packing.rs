@@ -101,3 +101,14 @@ fn parts_for_one_k_are_refused_at_another() {
         assert_eq!(rejection(&grid), "the input is not packed reads for every k");
     }
 }
+
+#[test]
+fn stored_parts_are_read_by_their_own_version_and_by_those_that_know_all_their_chunks() {
+    let program = |version| cutter(version, Params::default()).pipeline.program;
+    let readers =
+        |stored| crate::VERSIONS.map(|it| crate::storage::can_read(&program(it), &program(stored)).is_ok());
+    assert_eq!(
+        crate::VERSIONS.map(readers),
+        [[true, false, false], [true, true, true], [false, false, true]]
+    );
+}

@@ -1,0 +1,55 @@
+//! Which version of the k-mer program a new job gets, on a grid that may be in the middle of an upgrade.
+
+use assay_api::{ClusterStatus, DatasetContents, NodeState};
+use assay_dataflow::ProgramRef;
+use assay_tidewater::{NAME, Packing, UNGROUPED_VERSION, VERSION};
+use futures::future::join_all;
+
+use crate::{Client, Error, error::send, params::HEALTH_TIMEOUT};
+
+/// Once this format is active, every coordinator and notary has [`VERSION`].
+const FORMAT_WITH_VERSION: u32 = 8;
+
+impl Client {
+    /// Lowers a k-mer job's version to the newest that the grid runs well, and that reads the parts of its `datasets`.
+    pub(crate) async fn fit_version(
+        &self,
+        program: &mut ProgramRef,
+        datasets: &[DatasetContents],
+    ) -> Result<(), Error> {
+        if program.name != NAME {
+            return Ok(());
+        }
+        let packings = datasets.iter().flat_map(|it| &it.packed_by).filter_map(Packing::of);
+        let least = packings.clone().map(|it| it.version_min()).fold(self.version_in_use().await?, u32::max);
+        program.version = packings.map(|it| it.version_max()).fold(program.version.min(least), u32::min);
+        Ok(())
+    }
+
+    /// A job runs only on the workers that have its version, so the new one waits until half of them do.
+    async fn version_in_use(&self) -> Result<u32, Error> {
+        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
+        if cluster.format < FORMAT_WITH_VERSION {
+            return Ok(UNGROUPED_VERSION);
+        }
+        let (mut new, mut all) = workers(&cluster);
+        // One coordinator's workers are a fair sample, unless the fleet is so small that it has none.
+        if all == 0 && cluster.fleet.workers > 0 {
+            let ask = async |url: &str| {
+                let request = self.http.get(format!("{url}/v1/cluster")).bearer_auth(&self.token);
+                send(request.timeout(HEALTH_TIMEOUT)).await.ok()?.json().await.ok()
+            };
+            let online = cluster.coordinators.iter().filter(|node| node.state != NodeState::Unknown);
+            let others = join_all(online.map(|node| ask(&node.url))).await;
+            (new, all) =
+                others.iter().flatten().map(workers).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        }
+        Ok(if 2 * new >= all { VERSION } else { UNGROUPED_VERSION })
+    }
+}
+
+/// How many of one coordinator's workers have the new version, and how many have the one before.
+fn workers(cluster: &ClusterStatus) -> (u64, u64) {
+    let with = |version| cluster.workers_by_program.get(&format!("{NAME} {version}")).copied().unwrap_or(0);
+    (with(VERSION), with(UNGROUPED_VERSION))
+}
