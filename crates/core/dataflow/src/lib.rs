@@ -10,6 +10,7 @@
 #![warn(missing_docs)]
 
 mod budget;
+mod contents;
 mod dataset_name;
 mod edges;
 mod ids;
@@ -23,6 +24,7 @@ mod splits;
 mod validate;
 
 pub use budget::{Budget, Capacity};
+pub use contents::{ContentSum, PartContents};
 pub use dataset_name::DatasetName;
 pub use edges::{ReadSet, share};
 pub use ids::{JobId, TaskId};

@@ -6,8 +6,9 @@
 
 use std::ops::Range;
 
+use assay_dataflow::ContentSum;
 use memchr::memchr2;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserialize, Serialize};
 use twox_hash::{
     XxHash3_128,
     xxhash3_128::{DEFAULT_SECRET_LENGTH, RawHasher, SecretBuffer},
@@ -16,33 +17,14 @@ use twox_hash::{
 use crate::text::Line;
 
 /// Stands for the unpacked records of one file, before any masking or trimming.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Fingerprint(u128);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Fingerprint(ContentSum);
 
 impl Fingerprint {
     /// That of the records of both.
     pub(crate) fn plus(self, other: Self) -> Self {
-        Self(self.0.wrapping_add(other.0))
-    }
-}
-
-impl Serialize for Fingerprint {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() {
-            to.collect_str(&format_args!("{:032x}", self.0))
-        } else {
-            self.0.to_le_bytes().serialize(to)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Fingerprint {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if from.is_human_readable() {
-            u128::from_str_radix(&String::deserialize(from)?, 16).map(Self).map_err(D::Error::custom)
-        } else {
-            Deserialize::deserialize(from).map(u128::from_le_bytes).map(Self)
-        }
+        Self(self.0 + other.0)
     }
 }
 
@@ -133,7 +115,7 @@ impl Fingerprinter {
 
     #[inline(always)]
     fn add(&mut self, hash: u128) {
-        self.sum = Some(self.sum.unwrap_or(Fingerprint(0)).plus(Fingerprint(hash)));
+        self.sum = Some(Fingerprint(self.sum.map_or(ContentSum(0), |sum| sum.0) + ContentSum(hash)));
     }
 
     /// `None` if there were no records.

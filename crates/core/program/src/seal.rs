@@ -5,7 +5,7 @@
 //! instead have its output checked against its proven inputs.
 
 use assay_commitment::Piece;
-use assay_dataflow::TaskId;
+use assay_dataflow::{PartContents, TaskId};
 
 use crate::{Fault, Tally, TallyKey, Workspace};
 
@@ -16,6 +16,21 @@ pub trait Seal: Send + Sync {
     /// which is fixed before the upload begins. If that stage reads the parts itself, there is one tally, for
     /// whichever task reads this part.
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
+
+    /// Whether [`examine_part`](Self::examine_part) gives a part's contents, and [cutting](crate::Program::cut) gives the
+    /// [sum](crate::InputSummary::content_sum) that those must have together. A program that reorders or recodes its records needs this.
+    fn sums_contents(&self) -> bool {
+        false
+    }
+
+    /// [`tally_part`](Self::tally_part), and what the same decoding shows the part to hold.
+    fn examine_part(
+        &self,
+        key: &TallyKey,
+        part: &Piece,
+    ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
+        Ok((self.tally_part(key, part)?, None))
+    }
 
     /// Whether the tallies of a part for a stage of `n * m` tasks, added up `m` at a time, are those for a stage of
     /// `n`. The stage can then be narrowed once the input's size is known, without tallying the input again.

@@ -1,5 +1,6 @@
 //! What is recorded of each file that a job has read.
 
+use assay_dataflow::ContentSum;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Fingerprint, Fingerprinter, InputFile, Sha256, shown_name};
@@ -20,6 +21,10 @@ pub struct InputSummary {
     /// format before 8.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fingerprints: Vec<Fingerprint>,
+    /// What the parts must add up to, if the program [sums them](crate::Seal::sums_contents). It depends on how the file was cut, so only
+    /// the machine that did that has it.
+    #[serde(skip)]
+    pub content_sum: ContentSum,
 }
 
 impl InputSummary {
@@ -53,6 +58,7 @@ impl InputSummary {
         }
         self.bytes += other.bytes;
         self.records += other.records;
+        self.content_sum += other.content_sum;
         self.sha256 = self.sha256.or(other.sha256);
     }
 }
@@ -80,7 +86,7 @@ impl Serialize for InputSummary {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        let Self { name, bytes, records, sha256, fingerprints } = self.clone();
+        let Self { name, bytes, records, sha256, fingerprints, .. } = self.clone();
         let sha256 = if fingerprints.is_empty() {
             sha256.map_or(Digests::None, Digests::Some)
         } else {
@@ -101,6 +107,6 @@ impl<'de> Deserialize<'de> for InputSummary {
             Digests::Some(sha256) => (Some(sha256), Vec::new()),
             Digests::WithFingerprints(sha256, fingerprints) => (sha256, fingerprints),
         };
-        Ok(Self { name, bytes, records, sha256, fingerprints })
+        Ok(Self { name, bytes, records, sha256, fingerprints, ..Self::default() })
     }
 }

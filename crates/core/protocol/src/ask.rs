@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
-use assay_dataflow::{JobId, Pipeline, TaskId};
-use serde::{Deserialize, Serialize};
+use assay_dataflow::{JobId, PartContents, Pipeline, TaskId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Copies, Needed, Project, StorageState};
 
@@ -411,11 +411,49 @@ impl Statement for ClientCapability {
 /// A notary's acknowledgement that an input part or an attachment is saved in the store. A job is accepted only with a
 /// signed one for each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct StorageAck {
     /// The upload that the piece was stored for.
     pub job: JobId,
     /// The part or attachment.
     pub piece: PieceRef,
+    /// What the part holds, if the client has asked. It may ask from format 8 on. Without this, the signed bytes are as before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contents: Option<PartContents>,
+}
+
+impl StorageAck {
+    /// One that says nothing of the piece's contents.
+    pub fn bare(job: JobId, piece: PieceRef) -> Self {
+        Self { job, piece, contents: None }
+    }
+
+    /// The piece's [unpacked size](PartContents::unpacked_bytes). A notary takes a compressed part only from a client that asks for that.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.contents.map_or(self.piece.bytes, |contents| contents.unpacked_bytes)
+    }
+}
+
+impl Serialize for StorageAck {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+/// Acknowledgements travel only as JSON. Their binary form is what is signed, and it is read only to compare its schema with the releases'.
+impl<'de> Deserialize<'de> for StorageAck {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(rename = "StorageAck")]
+        struct Bare {
+            job: JobId,
+            piece: PieceRef,
+        }
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        Bare::deserialize(from).map(|Bare { job, piece }| Self::bare(job, piece))
+    }
 }
 
 impl Statement for StorageAck {

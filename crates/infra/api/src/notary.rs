@@ -58,6 +58,8 @@ pub const BUSY: &str = "this notary is busy with";
 pub const STARTING: &str = "this notary has just started";
 /// How the refusal to confirm a part begins if no disk can read it. Such a fault may pass.
 pub const UNREAD: &str = "no notary's disk can read";
+/// After a [`part_path`], this asks for an acknowledgement that has the part's `contents`. See [`Upload::checks_contents`](crate::Upload).
+pub const WITH_CONTENTS: &str = "?contents=true";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.

@@ -1,7 +1,7 @@
 //! From files to a job: open an upload, send its parts to notaries, submit their storage acknowledgements.
 
 use assay_commitment::{Hash, NodeId, PieceRef, Signed};
-use assay_dataflow::{DatasetName, JobId, Pipeline};
+use assay_dataflow::{ContentSum, DatasetName, JobId, Pipeline};
 use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,10 @@ pub struct Upload {
     /// For an upload with sources: the [`UploadRoom::input_bytes`] that it was opened with.
     #[serde(default)]
     pub input_bytes: u64,
+    /// Whether the grid has format 8, and so compares the [contents](crate::notary::WITH_CONTENTS) of the parts with what the client has
+    /// read. Only then may a client reorder or compress records.
+    #[serde(default)]
+    pub checks_contents: bool,
     /// Where to send the parts, and the capability to show there.
     pub admission: Admission,
 }
@@ -193,6 +197,11 @@ pub struct Submission {
     /// A notary's storage acknowledgement for each input part, in order.
     #[schema(value_type = Vec<Object>)]
     pub parts: Vec<Signed<StorageAck>>,
+    /// The sum over the records that the client has parsed. If it is given, the contents of `parts` must add up to it. Compressed
+    /// parts need it.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub content_sum: Option<ContentSum>,
     /// For a job that reads datasets: their parts and the uploaded ones, in the order in which it reads them. If this is empty,
     /// theirs come first.
     #[serde(default)]
@@ -296,6 +305,10 @@ pub struct UploadedSource {
     /// A notary's storage acknowledgement for each of its parts.
     #[schema(value_type = Vec<Object>)]
     pub parts: Vec<Signed<StorageAck>>,
+    /// As in [`Submission::content_sum`].
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub content_sum: Option<ContentSum>,
     /// The files that they were cut from, for the receipt.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,

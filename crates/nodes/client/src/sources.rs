@@ -118,7 +118,9 @@ impl Client {
             !inputs.iter().enumerate().any(|(at, read)| input.is_unsized(at) && read.records == 0),
             "a pipe brought no reads, so source {index} is not finished. If it should have none, give it an empty file"
         );
-        let mut source = UploadedSource { index, parts, inputs, allow_repeats: options.allow_repeats };
+        let content_sum = uploader.content_sum(input, &inputs);
+        let mut source =
+            UploadedSource { index, parts, content_sum, inputs, allow_repeats: options.allow_repeats };
         loop {
             match uploader.retry_through_outages(|| self.finish_source(upload.id, &source)).await {
                 Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {

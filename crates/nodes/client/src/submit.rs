@@ -377,6 +377,7 @@ impl Client {
             true => FilesRead::default(),
             false => read.clone().check(input.local_files(), &inputs, progress)?,
         };
+        let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
         let names = request.arrange(parts.iter().map(|ack| ack.body.piece).collect());
@@ -393,6 +394,7 @@ impl Client {
             id: upload.id,
             pipeline,
             parts,
+            content_sum,
             order,
             attachments,
             inputs,

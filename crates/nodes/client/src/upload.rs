@@ -19,10 +19,10 @@ use std::{
 
 use assay_api::{
     Cause, Upload,
-    notary::{attachment_path, part_path},
+    notary::{WITH_CONTENTS, attachment_path, part_path},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
-use assay_dataflow::JobId;
+use assay_dataflow::{ContentSum, JobId};
 use assay_program::{CutError, CutOptions, InputSummary, PartPlace, Program};
 use assay_protocol::{StorageAck, placement::score};
 use assay_sandbox::StoredSide;
@@ -140,6 +140,8 @@ pub(crate) struct Uploader {
     job: JobId,
     /// Whether the program takes its records in any order, so that an import can be divided.
     is_divisible: bool,
+    /// Whether notaries are asked what each part holds.
+    checks_contents: bool,
     notaries: NotaryPool,
     pub progress: ProgressBar,
     pub saved: SavedParts,
@@ -154,16 +156,28 @@ impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (saved, has_begun, is_waiting) = Default::default();
+        let is_divisible = upload.draft.program.name == assay_tidewater::NAME;
         Self {
             client: client.clone(),
             job: upload.id,
-            is_divisible: upload.draft.program.name == assay_tidewater::NAME,
+            is_divisible,
+            checks_contents: upload.checks_contents && is_divisible,
             notaries,
             progress: progress.clone(),
             saved,
             has_begun,
             is_waiting,
         }
+    }
+
+    /// What the parts of the files that were `read` must add up to, if the grid checks that. Imports are cut by notaries, in order.
+    pub fn content_sum(&self, input: &MeasuredInput, read: &[InputSummary]) -> Option<ContentSum> {
+        let is_checked = self.checks_contents && matches!(input, MeasuredInput::Files(_));
+        is_checked.then(|| read.iter().map(|file| file.content_sum).sum())
+    }
+
+    fn part_path(&self, part: PieceRef) -> String {
+        part_path(self.job, part) + if self.checks_contents { WITH_CONTENTS } else { "" }
     }
 
     pub async fn attach(
@@ -207,7 +221,7 @@ impl Uploader {
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
         let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
-            let (ack, took) = self.save(&part_path(self.job, name), name, bytes).await?;
+            let (ack, took) = self.save(&self.part_path(name), name, bytes).await?;
             room.end(took);
             self.saved.add(&ack);
             Ok::<_, Error>((place, ack))
@@ -227,7 +241,7 @@ impl Uploader {
     ) -> Result<(SignedAck, Option<Duration>), Error> {
         let save = |notary: NotaryEndpoint| async {
             if name.bytes >= ASK_FIRST_BYTES {
-                match notary.send(notary.request(Method::GET, &part_path(self.job, name))).await {
+                match notary.send(notary.request(Method::GET, &self.part_path(name))).await {
                     Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
                     saved => return Ok((saved?.json().await?, None)),
                 }
@@ -280,7 +294,7 @@ impl Uploader {
     }
 
     async fn confirm(&self, part: PieceRef) -> Result<SignedAck, Error> {
-        let path = &part_path(self.job, part);
+        let path = &self.part_path(part);
         let renew = |notary: NotaryEndpoint| async move {
             notary.send(notary.request(Method::POST, path)).await?.json().await
         };

@@ -9,6 +9,7 @@ mod auth;
 mod backup;
 mod bodies;
 mod cold_start;
+mod contents;
 mod dashboard;
 mod dataset_pass;
 mod datasets;
@@ -68,8 +69,8 @@ use crate::{
     shared::{Shared, unix_time},
 };
 
-/// A storage acknowledgement is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
-const SUBMISSION_BYTES_MAX: usize = 128 << 20;
+/// A storage acknowledgement is 500 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
+const SUBMISSION_BYTES_MAX: usize = 160 << 20;
 /// At a notary that reaches no coordinator, a capability outlives its token by this much. Clients renew it by themselves.
 const CAPABILITY_LIFETIME_S: u64 = 15 * 60;
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_api::{Cause, Problem, STILL_CONFIRMING};
+use assay_api::{Cause, Problem, STILL_CONFIRMING, notary::WITH_CONTENTS};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_https::Client;
@@ -30,10 +30,16 @@ const SECOND_LOOK_MAX: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Notary {
+    /// The same acknowledgement of a saved part, with the part's contents.
+    pub async fn with_contents(&self, ack: Signed<StorageAck>) -> Result<Signed<StorageAck>, Error> {
+        let contents = self.contents_of_saved(ack.body.job, ack.body.piece).await?;
+        Ok(self.key.sign(StorageAck { contents, ..ack.body }))
+    }
+
     /// A new storage acknowledgement for a part that an earlier try saved.
     pub async fn already_saved(&self, job: JobId, name: PieceRef) -> Option<Signed<StorageAck>> {
         let is_saved = self.store.is_saved(job, Kind::Input, name).await;
-        is_saved.then(|| self.key.sign(StorageAck { job, piece: name }))
+        is_saved.then(|| self.key.sign(StorageAck::bare(job, name)))
     }
 
     /// A new storage acknowledgement for a piece that the client cannot send again. One that is short of copies, as when a
@@ -47,7 +53,7 @@ impl Notary {
             }
             self.store.save(job, Kind::Input, &self.open_input(job, name).await?).await?;
         }
-        Ok(self.key.sign(StorageAck { job, piece: name }))
+        Ok(self.key.sign(StorageAck::bare(job, name)))
     }
 
     /// Answers one coordinator's questions about the uploads that it is about to acknowledge. It never returns.
@@ -112,20 +118,24 @@ impl Notary {
     }
 
     /// Tallies and saves an uploaded part. Tallying comes first, since it also checks the part's form, and a malformed
-    /// part must not be kept.
+    /// part must not be kept. A client of 0.8.0 never `wants_contents`, since it would drop them and so break the signature.
     pub async fn take_part(
         &self,
         job: JobId,
         draft: &Arc<Pipeline>,
         part: Piece,
+        wants_contents: bool,
     ) -> Result<Signed<StorageAck>, Error> {
-        self.tally_at_intake(job, draft, &part).await?;
-        let ack = self.save_input(job, draft, &part).await?;
+        let (contents, piece) = (self.tally_at_intake(job, draft, &part).await?, part.name());
+        if !wants_contents && contents.is_some_and(|it| it.unpacked_bytes > piece.bytes) {
+            return Err(Error::Invalid(format!("a compressed part must be sent with {WITH_CONTENTS}")));
+        }
+        self.save_input(job, draft, &part).await?;
         if draft.program.attachments.iter().any(is_shared_attachment) {
             // Nobody listens while the notary has withdrawn.
             let _ = self.saved_parts.send(job);
         }
-        Ok(ack)
+        Ok(self.key.sign(StorageAck { job, piece, contents: contents.filter(|_| wants_contents) }))
     }
 
     pub async fn take_attachment(
@@ -137,22 +147,18 @@ impl Notary {
         if !draft.program.attachments.contains(&piece.name()) {
             return Err(Error::Invalid(format!("the pipeline has no attachment {}", piece.name().hash)));
         }
-        self.save_input(job, draft, &piece).await
+        self.save_input(job, draft, &piece).await?;
+        Ok(self.key.sign(StorageAck::bare(job, piece.name())))
     }
 
     /// A storage acknowledgement does not say what its piece is for, so a module is validated even if it comes as a part.
-    async fn save_input(
-        &self,
-        job: JobId,
-        draft: &Arc<Pipeline>,
-        piece: &Piece,
-    ) -> Result<Signed<StorageAck>, Error> {
+    async fn save_input(&self, job: JobId, draft: &Arc<Pipeline>, piece: &Piece) -> Result<(), Error> {
         if draft.program.attachments.contains(&piece.name()) {
             let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
             self.compute(job, move || Ok(catalog.validate(&draft, &[module])?)).await?;
         }
         self.store.save(job, Kind::Input, piece).await?;
         self.metrics.input_bytes.inc_by(piece.name().bytes);
-        Ok(self.key.sign(StorageAck { job, piece: piece.name() }))
+        Ok(())
     }
 }

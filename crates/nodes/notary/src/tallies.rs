@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Instant};
 
 use assay_commitment::{Piece, PieceRef};
-use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
+use assay_dataflow::{JobId, PartContents, Pipeline, ProofMethod, TaskId};
 use assay_program::{Program, Seal, Tally};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -40,6 +40,13 @@ pub(crate) fn add(mut sums: Vec<Tally>, more: &[Tally]) -> Vec<Tally> {
 
 fn nth(tallies: &[Tally], at: usize) -> Result<Tally, Error> {
     tallies.get(at).copied().ok_or(Error::Invalid("the tallies are for fewer tasks".into()))
+}
+
+fn check_count(tallies: &[Tally], expected: usize) -> Result<(), Error> {
+    if tallies.len() == expected {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!("the program gave {} tallies for {expected} tasks", tallies.len())))
 }
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
@@ -105,6 +112,7 @@ impl Notary {
             None => {
                 self.tally_part(tallied_for, keys, self.open_input(job.stored_under(part), part).await?)
                     .await?
+                    .0
             }
         };
         // The ledger has seen to it that the one width divides the other.
@@ -112,39 +120,63 @@ impl Notary {
         Ok(tallies.chunks(each).map(|neighbours| neighbours.iter().copied().sum()).collect())
     }
 
-    /// Tallies a part that has just been uploaded, if a seal will need that.
+    /// Tallies a part that has just been uploaded, if a seal will need that. Returns its contents, if its program sums them.
     pub async fn tally_at_intake(
         &self,
         job: JobId,
         draft: &Arc<Pipeline>,
         part: &Piece,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<PartContents>, Error> {
         let stage = draft.input_stage();
         let is_tallied = match draft.stage(stage).proof_method {
             ProofMethod::NextSeal => true,
             ProofMethod::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
             ProofMethod::NotaryRun | ProofMethod::FullAudit(_) | ProofMethod::JointSeal => false,
         };
-        if is_tallied {
-            self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?;
+        if !is_tallied {
+            return Ok(None);
         }
-        Ok(())
+        Ok(self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?.1)
     }
 
-    /// Tallies a part, and saves what it implies.
+    /// The contents of an open upload's saved part, if its program sums them. If they were not kept, the part is tallied again.
+    pub async fn contents_of_saved(&self, job: JobId, part: PieceRef) -> Result<Option<PartContents>, Error> {
+        let draft = match self.open_upload(job).await {
+            // They serve only to close an upload.
+            Err(Error::Phase { .. }) => return Ok(None),
+            upload => upload?.draft,
+        };
+        // A user's program sums nothing, and cannot be loaded until its modules have come.
+        if !draft.program.attachments.is_empty()
+            || !self.program(job, &draft).await?.seal().is_some_and(Seal::sums_contents)
+        {
+            return Ok(None);
+        }
+        let (keys, subject) = (self.tally_keys(job, 0)?, subject_of(&draft, part));
+        let stored = self.store.find(Kind::Tally.key(job, keys.name(subject))).await;
+        match stored.and_then(|stored| keys.decrypt_contents(subject, &stored)) {
+            Some(contents) => Ok(Some(contents)),
+            None => self.tally_at_intake(job, &draft, &self.open_input(job, part).await?).await,
+        }
+    }
+
+    /// Tallies a part, and saves what it implies and holds.
     async fn tally_part(
         &self,
         pipeline: &Arc<Pipeline>,
         keys: &TallyKeys,
         part: Piece,
-    ) -> Result<Vec<Tally>, Error> {
+    ) -> Result<(Vec<Tally>, Option<PartContents>), Error> {
         let (program, key) = (self.program(keys.job, pipeline).await?, keys.tally_key());
         let subject = subject_of(pipeline, part.name());
-        let tally = move |program: &dyn Program| Ok::<_, Error>(seal_of(program)?.tally_part(&key, &part)?);
-        let tallies = self.cpu.run_program(keys.job, Instant::now(), program, tally).await??;
+        let tally = move |program: &dyn Program| Ok::<_, Error>(seal_of(program)?.examine_part(&key, &part)?);
+        let (tallies, contents) = self.cpu.run_program(keys.job, Instant::now(), program, tally).await??;
         self.metrics.parts_tallied.inc();
-        self.save_tallies(keys, subject, &tallies, width(pipeline) as usize).await?;
-        Ok(tallies)
+        check_count(&tallies, width(pipeline) as usize)?;
+        self.store
+            .save_tally(keys.job, keys.name(subject), &keys.encrypt(subject, &tallies, contents))
+            .await?;
+        Ok((tallies, contents))
     }
 
     async fn implied_by_task(
@@ -191,12 +223,7 @@ impl Notary {
         tallies: &[Tally],
         expected: usize,
     ) -> Result<(), Error> {
-        if tallies.len() != expected {
-            return Err(Error::Invalid(format!(
-                "the program gave {} tallies for {expected} tasks",
-                tallies.len()
-            )));
-        }
-        Ok(self.store.save_tally(keys.job, keys.name(subject), &keys.encrypt(subject, tallies)).await?)
+        check_count(tallies, expected)?;
+        Ok(self.store.save_tally(keys.job, keys.name(subject), &keys.encrypt(subject, tallies, None)).await?)
     }
 }

@@ -7,7 +7,7 @@
 //! So one cannot be read there, altered, or passed off as another.
 
 use assay_commitment::{Hash, Root};
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{ContentSum, JobId, PartContents, TaskId};
 use assay_program::{Tally, TallyKey};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
 use serde::Serialize;
@@ -15,6 +15,9 @@ use serde::Serialize;
 use crate::TallySecret;
 
 const NONCE_BYTES: usize = 24;
+/// A part's contents follow its tallies. They are shorter than one, so a reader that wants only tallies passes over them.
+const CONTENTS_BYTES: usize = 24;
+const _: () = assert!(CONTENTS_BYTES < Tally::BYTES);
 
 /// One job's keys in one tally round. If a seal breaks and nobody is found to have lied, a notary's own tally may be
 /// wrong. The ledger then begins a second round, in which everything is tallied again under new keys.
@@ -63,17 +66,32 @@ impl TallyKeys {
         Hash(derive(&self.secret, "assay tally name", &subject))
     }
 
-    pub fn encrypt(&self, subject: Subject, tallies: &[Tally]) -> Vec<u8> {
-        let clear: Vec<_> = tallies.iter().map(|tally| tally.to_secret_bytes()).collect();
+    pub fn encrypt(&self, subject: Subject, tallies: &[Tally], contents: Option<PartContents>) -> Vec<u8> {
+        let mut clear: Vec<_> = tallies.iter().flat_map(|tally| tally.to_secret_bytes()).collect();
+        if let Some(PartContents { unpacked_bytes, sum }) = contents {
+            clear.extend(unpacked_bytes.to_le_bytes().into_iter().chain(sum.0.to_le_bytes()));
+        }
         let nonce: [u8; NONCE_BYTES] = rand::random();
-        let ciphertext = self.cipher(subject).encrypt(&nonce.into(), clear.as_flattened());
+        let ciphertext = self.cipher(subject).encrypt(&nonce.into(), &clear[..]);
         [&nonce[..], &ciphertext.expect("tallies are far below the cipher's limit")].concat()
     }
 
     pub fn decrypt(&self, subject: Subject, stored: &[u8]) -> Option<Vec<Tally>> {
-        let (nonce, ciphertext) = stored.split_first_chunk::<NONCE_BYTES>()?;
-        let clear = self.cipher(subject).decrypt(nonce.into(), ciphertext).ok()?;
+        let clear = self.open(subject, stored)?;
         Some(clear.as_chunks().0.iter().copied().map(Tally::from_secret_bytes).collect())
+    }
+
+    /// The contents that were saved with a part's tallies. A release before 0.9.0 saved none.
+    pub fn decrypt_contents(&self, subject: Subject, stored: &[u8]) -> Option<PartContents> {
+        let clear = self.open(subject, stored)?;
+        let (unpacked_bytes, sum) = clear.as_chunks::<{ Tally::BYTES }>().1.split_first_chunk()?;
+        let sum = ContentSum(u128::from_le_bytes(sum.try_into().ok()?));
+        Some(PartContents { unpacked_bytes: u64::from_le_bytes(*unpacked_bytes), sum })
+    }
+
+    fn open(&self, subject: Subject, stored: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, ciphertext) = stored.split_first_chunk::<NONCE_BYTES>()?;
+        self.cipher(subject).decrypt(nonce.into(), ciphertext).ok()
     }
 
     fn cipher(&self, subject: Subject) -> XChaCha20Poly1305 {
@@ -114,7 +132,7 @@ mod tests {
     #[test]
     fn tallies_open_only_for_the_job_round_and_subject_that_they_were_saved_for() {
         let tallies = vec![Tally::from_secret_bytes([7; Tally::BYTES]); 3];
-        let stored = tally_keys(0, 0, 0).encrypt(SUBJECT, &tallies);
+        let stored = tally_keys(0, 0, 0).encrypt(SUBJECT, &tallies, None);
         assert!(tally_keys(0, 0, 0).decrypt(SUBJECT, &stored) == Some(tallies));
         assert!(others().iter().all(|other| other.decrypt(SUBJECT, &stored).is_none()));
         for (index, plan) in [(1, 0), (0, 1)] {
@@ -123,10 +141,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn contents_are_kept_behind_tallies_without_changing_them() {
+        let (keys, tallies) = (tally_keys(0, 0, 0), vec![Tally::from_secret_bytes([7; Tally::BYTES]); 3]);
+        for contents in [None, Some(PartContents { unpacked_bytes: 9, sum: ContentSum(u128::MAX - 1) })] {
+            let stored = keys.encrypt(SUBJECT, &tallies, contents);
+            assert!(keys.decrypt(SUBJECT, &stored) == Some(tallies.clone()));
+            assert_eq!(keys.decrypt_contents(SUBJECT, &stored), contents);
+        }
+    }
+
     proptest! {
         #[test]
         fn altered_or_invented_tallies_do_not_open(invented: Vec<u8>, at: usize) {
-            let mut altered = tally_keys(0, 0, 0).encrypt(SUBJECT, &[Tally::default(); 2]);
+            let mut altered = tally_keys(0, 0, 0).encrypt(SUBJECT, &[Tally::default(); 2], None);
             let at = at % altered.len();
             altered[at] ^= 1;
             prop_assert!([invented, altered].iter().all(|stored| tally_keys(0, 0, 0).decrypt(SUBJECT, stored).is_none()));

@@ -70,7 +70,8 @@ const PIPE_REDUCERS: u32 = 1_920;
 /// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
 const PIPE_MAPPERS_MIN: u32 = 16;
 
-const BASES_PER_BYTE: u64 = 4;
+/// Every size of a part in this module is its [unpacked](assay_dataflow::PartContents::unpacked_bytes) one, which has so many bases a byte.
+pub(crate) const BASES_PER_BYTE: u64 = 4;
 
 /// A k-mer is written at most twice, each time in under 32 bytes with its framing and its line of the spectrum.
 const OUTPUT_BYTES_PER_BASE_MAX: u64 = 64;

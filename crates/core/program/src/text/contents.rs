@@ -9,6 +9,8 @@ use std::{
     },
 };
 
+use assay_dataflow::ContentSum;
+
 use super::{
     archive::Archive,
     decode::{Compression, Decoded, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
@@ -101,7 +103,7 @@ impl<'a> InputContents<'a> {
         // An archive that has a slot must not wait for a second.
         let slots =
             self.slots.clone().filter(|_| !self.compression().is_some_and(Compression::has_large_window));
-        let (mut records, mut fingerprints) = (0, Vec::new());
+        let (mut records, mut fingerprints, mut content_sum) = (0, Vec::new(), ContentSum::default());
         loop {
             match require_wanted(self.stop).and_then(|()| members.next()) {
                 Ok(Some(member)) => {
@@ -109,9 +111,10 @@ impl<'a> InputContents<'a> {
                         InputContents::whole(&member, decode_single, self.reads_ahead, slots.clone())?;
                     let member = read(InputContents { stop: self.stop, ..contents })?;
                     records += member.records;
+                    content_sum += member.content_sum;
                     fingerprints.extend(member.fingerprints);
                 }
-                Ok(None) => return Ok(InputSummary { fingerprints, ..self.summary(records) }),
+                Ok(None) => return Ok(InputSummary { fingerprints, content_sum, ..self.summary(records) }),
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
                 Err(cause) => return Err(self.explain("as an archive".into(), cause)),
             }

@@ -21,7 +21,7 @@ pub fn counters(cluster: &Cluster, name: &str) -> Vec<u64> {
     notaries.map(|notary| Metrics::scrape(&notary.url).unwrap().get(name).unwrap() as u64).collect()
 }
 
-fn parts_tallied(cluster: &Cluster) -> u64 {
+pub fn parts_tallied(cluster: &Cluster) -> u64 {
     counters(cluster, "assay_notary_parts_tallied_total").iter().sum()
 }
 

@@ -27,6 +27,7 @@ mod clocks;
 #[cfg(unix)]
 mod cold_starts;
 mod commands;
+mod contents;
 mod coordinators;
 mod dashboard;
 mod datasets;

@@ -120,6 +120,7 @@ fn coordinator(record: Shared) -> Router {
         let parts = |job: &Submission| PieceTable(job.parts.iter().map(|ack| ack.body.piece).collect());
         let submitted_input = record.submissions.first().map(|job| parts(job).root().0);
         Json(Upload {
+            checks_contents: false,
             id: JOB,
             draft: new.draft,
             submitted_input,
@@ -152,7 +153,8 @@ fn coordinator(record: Shared) -> Router {
 type Named = Route<(JobId, Hash, u64)>;
 
 fn notary(index: usize, kind: Notary, record: Shared) -> Router {
-    let ack = |job, piece| -> Json<Signed<StorageAck>> { Json(grid_key().sign(StorageAck { job, piece })) };
+    let ack =
+        |job, piece| -> Json<Signed<StorageAck>> { Json(grid_key().sign(StorageAck::bare(job, piece))) };
     let has = move |State(record): State<Shared>, Route((job, hash, bytes)): Named| async move {
         let is_saved = record.lock().unwrap().store.contains_key(&hash);
         is_saved

@@ -36,7 +36,7 @@ const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
 const SUBMITTER_BYTES_MAX: usize = SUBMISSION_BYTES_MAX + (32 << 20);
 const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
 /// What a submitter may hold whatever the others do: a submission of 40,000 parts. Only the operator can add submitters.
-const ASSURED_BYTES: usize = 16 << 20;
+const ASSURED_BYTES: usize = 20 << 20;
 const REPLY_CHUNK_BYTES: usize = 64 << 10;
 /// A transfer must move this much in this time, which is 2 kbit/s. A socket's buffer can hide a slow reader's progress for minutes.
 const STEP_BYTES: usize = REPLY_CHUNK_BYTES;

@@ -23,7 +23,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, dataset_pass, datasets, doubted_inputs, refused, stored,
+    check_name, contents, dataset_pass, datasets, doubted_inputs, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -128,6 +128,7 @@ pub async fn open(
         submitted_input,
         early,
         input_bytes: 0,
+        checks_contents: submitter.ledger.format() >= 8,
         admission,
     }))
 }
@@ -267,6 +268,10 @@ pub async fn submit(
             .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
+    // Only an open upload can become a job, and only for its parts do notaries say what they hold.
+    if submitter.ledger.upload(id).is_some() {
+        contents::check_sum(&request.parts, request.content_sum)?;
+    }
     let Submission { mut pipeline, inputs, mut program_files, name, order, .. } = request;
     let parts = with_datasets(&shared, &submitter, id, parts.0, &order)?;
     let inputs = to_record(&submitter.ledger, &inputs);

@@ -20,7 +20,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    doubted_inputs,
+    contents, doubted_inputs,
     intake::{
         acknowledge, check_client, check_job_name, check_pipeline, checked, early_work, no_upload,
         note_in_use, to_record,
@@ -60,6 +60,7 @@ pub async fn list(
             submitted_input: None,
             early: early_work(&submitter.ledger, id),
             input_bytes: submitter.ledger.upload_terms(id).map_or(0, |terms| terms.input_bytes),
+            checks_contents: submitter.ledger.format() >= 8,
             admission,
         },
         sources,
@@ -105,7 +106,7 @@ pub async fn finish(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(UploadedSource { index, parts, inputs, allow_repeats }): Json<UploadedSource>,
+    Json(UploadedSource { index, parts: acks, content_sum, inputs, allow_repeats }): Json<UploadedSource>,
 ) -> JsonReply<()> {
     submitter.may_change(id)?;
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
@@ -113,7 +114,8 @@ pub async fn finish(
     assay_api::Submission::check_file_names(
         others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name),
     )?;
-    let parts = checked(&shared, id, parts).await?;
+    let parts = checked(&shared, id, acks.clone()).await?;
+    contents::check_sum(&acks, content_sum)?;
     let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
     // A source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {

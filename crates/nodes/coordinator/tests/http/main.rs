@@ -162,8 +162,9 @@ fn pipeline() -> Pipeline {
 }
 
 fn submission(id: JobId, part: &[u8]) -> Submission {
-    let ack = |bytes| vec![notary().sign(StorageAck { job: id, piece: PieceRef::of(bytes) })];
+    let ack = |bytes| vec![notary().sign(StorageAck::bare(id, PieceRef::of(bytes)))];
     Submission {
+        content_sum: None,
         order: Vec::new(),
         program_files: Vec::new(),
         id,

@@ -12,9 +12,10 @@ use assay_protocol::StorageAck;
 use axum::{
     Json,
     body::{Body, BodyDataStream},
-    extract::State,
+    extract::{Query, State},
 };
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
+use serde::Deserialize;
 
 use super::{
     NotaryApi, PieceInPath, Uploading, invalid,
@@ -24,13 +25,31 @@ use crate::{error::Error, notary::blocking};
 
 type AckResponse = Result<Json<Signed<StorageAck>>, Problem>;
 
+/// See [`assay_api::notary::WITH_CONTENTS`].
+#[derive(Deserialize)]
+pub struct Wanted {
+    #[serde(default)]
+    contents: bool,
+}
+
+impl Wanted {
+    async fn complete(&self, api: &NotaryApi, ack: Signed<StorageAck>) -> Result<Signed<StorageAck>, Error> {
+        if self.contents { api.notary.with_contents(ack).await } else { Ok(ack) }
+    }
+}
+
 pub async fn is_saved(
     State(api): State<Arc<NotaryApi>>,
     Uploading { job, .. }: Uploading,
     PieceInPath(name): PieceInPath,
+    Query(wanted): Query<Wanted>,
 ) -> AckResponse {
-    let ack = api.notary.already_saved(job, name).await;
-    ack.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
+    let unsent = || Cause::NotFound.because("this part has yet to be sent");
+    let ack = api.notary.already_saved(job, name).await.ok_or_else(unsent)?;
+    match wanted.complete(&api, ack).await {
+        Err(error) if error.is_lost_or_unread() => Err(unsent()),
+        ack => Ok(Json(ack?)),
+    }
 }
 
 /// Signs again for a piece: one that a notary which has since left the grid had signed for, or that was saved long ago.
@@ -38,8 +57,9 @@ pub async fn renew_ack(
     State(api): State<Arc<NotaryApi>>,
     Uploading { job, .. }: Uploading,
     PieceInPath(name): PieceInPath,
+    Query(wanted): Query<Wanted>,
 ) -> AckResponse {
-    match api.notary.confirm_input(job, name).await {
+    match api.notary.confirm_input(job, name).and_then(|ack| wanted.complete(&api, ack)).await {
         // The store says so only when every notary has answered.
         Err(error) if error.is_loss() => {
             Err(Cause::Lost.because(format!("part {} was lost with the disks that held it", name.hash)))
@@ -56,10 +76,11 @@ pub async fn part(
     State(api): State<Arc<NotaryApi>>,
     capability: Result<Uploading, Problem>,
     name: PieceInPath,
+    Query(wanted): Query<Wanted>,
     body: Body,
 ) -> AckResponse {
     let ReceivedPiece { job, draft, piece, _permits } = receive(&api, capability, name.0, body).await?;
-    Ok(Json(api.notary.take_part(job, &draft, piece).await?))
+    Ok(Json(api.notary.take_part(job, &draft, piece, wanted.contents).await?))
 }
 
 pub async fn attachment(

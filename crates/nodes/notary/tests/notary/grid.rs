@@ -213,7 +213,7 @@ impl Grid {
             return Err(response.json().await.unwrap());
         }
         let ack: Signed<StorageAck> = response.json().await.unwrap();
-        assert_eq!(ack.verify(self.notary(notary).id).unwrap(), &StorageAck { job, piece });
+        assert_eq!(ack.verify(self.notary(notary).id).unwrap(), &StorageAck::bare(job, piece));
         Ok(piece)
     }
 

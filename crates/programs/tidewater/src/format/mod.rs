@@ -17,6 +17,7 @@ pub mod digest;
 pub mod frame;
 pub mod part;
 mod quality;
+pub mod sequence_sum;
 pub mod shape;
 pub mod shard;
 pub mod spectrum;

@@ -79,18 +79,8 @@ pub struct ReadChunk {
 }
 
 impl ReadChunk {
-    /// Reads the next sequences that have a k-mer, if there are any. A chunk that a job of this `packing` could miscount
-    /// is rejected.
-    pub fn read(&mut self, part: &mut impl BufRead, k: u32, packing: Packing) -> Result<bool, Fault> {
-        while self.read_whole(part, packing)? {
-            if self.narrow(k) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Reads the next [`sequences`](Self::sequences) as the part holds them, for every k. Returns false at the part's end.
+    /// A chunk that a job of this `packing` could miscount is rejected.
     pub fn read_whole(&mut self, part: &mut impl BufRead, packing: Packing) -> Result<bool, Fault> {
         let ahead @ &[first, ..] = part.fill_buf()? else { return Ok(false) };
         // The next chunk then comes from main memory while this one is scanned.
@@ -112,7 +102,6 @@ impl ReadChunk {
         Ok(true)
     }
 
-    #[allow(dead_code, reason = "the client's grouping is about to call it")]
     pub fn sequences(&self) -> impl Iterator<Item = Sequence<'_>> {
         sequences(&self.packed, &self.lengths, self.is_continued)
     }

@@ -54,8 +54,7 @@ fn read(
     if is_first {
         warn_if_not_dna(file, packer.seen, is_whole);
     }
-    packer.finish().map_err(CutError::Emit)?;
-    Ok(summary)
+    Ok(InputSummary { content_sum: packer.finish().map_err(CutError::Emit)?, ..summary })
 }
 
 fn warn_if_not_dna(file: &InputFile, seen: LetterCounts, is_whole: bool) {

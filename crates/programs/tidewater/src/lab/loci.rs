@@ -72,7 +72,7 @@ fn map(job: &KmerJob, buckets: &[u32], loci: &Loci, reads: u64, seed: u64) -> Re
                 packer.end_sequence();
             }
         }
-        packer.finish().and_then(|()| parts.flush())
+        packer.finish().and_then(|_| parts.flush())
     };
     let parts = collect_parts(|emit| pack(&mut PartWriter::new(usize::MAX, emit)).map_err(CutError::Emit));
     let parts: Vec<_> = parts.map_err(std::io::Error::other)?.into_iter().map(Piece::from_bytes).collect();

@@ -27,7 +27,7 @@ use std::{
 };
 
 use assay_commitment::Piece;
-use assay_dataflow::TaskId;
+use assay_dataflow::{ContentSum, PartContents, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
 use self::{
@@ -40,13 +40,14 @@ use crate::{
         digest::Digest,
         frame::at_end,
         malformed, require,
+        sequence_sum::sum_of,
         shard::ShardHeader,
         spectrum::Spectrum,
         super_kmers,
     },
     job::{KmerJob, Witnesses},
     kmer::Geometry,
-    plan::{GRAPH, SHUFFLE},
+    plan::{BASES_PER_BYTE, GRAPH, SHUFFLE},
     stage::{
         count,
         graph::{DIGEST_PIECE, Digester, SHARD_PIECE, WITNESS_PIECE},
@@ -57,21 +58,41 @@ use crate::{
 /// Each item of a tally has a kind, which for a k-mer is its bucket. Lines of the spectrum get a kind that no bucket
 /// has.
 const SPECTRUM_KIND: u64 = u64::MAX;
+/// As many as the longest plain part can hold. So no coded part takes a notary longer than that one, or fits no mapper.
+const PART_BASES_MAX: u64 = (128 << 20) * BASES_PER_BYTE;
 
 impl Seal for KmerJob {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
-        let (reducers, geometry) = (self.reducers(), self.geometry);
-        let mut tallier = SuperKmerTallier::new(key, reducers, geometry);
+        Ok(self.examine_part(key, part)?.0)
+    }
+
+    fn sums_contents(&self) -> bool {
+        true
+    }
+
+    fn examine_part(
+        &self,
+        key: &TallyKey,
+        part: &Piece,
+    ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
+        let (mut bases, mut sum) = (0, ContentSum::default());
+        let mut tallier = SuperKmerTallier::new(key, self.reducers(), self.geometry);
         count::scan(
             self,
             part,
+            |chunk| {
+                bases += chunk.lengths.iter().sum::<usize>() as u64;
+                sum += sum_of(chunk.sequences());
+                require(bases <= PART_BASES_MAX, "the part unpacks to over 128 MiB")
+            },
             #[inline(always)]
             |super_kmer, weight| {
                 tallier.add(super_kmer, weight);
                 Ok(())
             },
         )?;
-        Ok(tallier.finish())
+        let unpacked_bytes = bases.div_ceil(BASES_PER_BYTE).max(part.name().bytes);
+        Ok((tallier.finish(), Some(PartContents { unpacked_bytes, sum })))
     }
 
     /// A reducer has a range of buckets, and the ranges of `n` reducers are unions of those of `n * m`.

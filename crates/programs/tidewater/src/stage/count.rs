@@ -39,6 +39,7 @@ pub fn run(
             scan(
                 job,
                 part,
+                |_| Ok(()),
                 #[inline(always)]
                 |super_kmer, weight| Ok(bins.push(super_kmer, weight)?),
             )?;
@@ -75,16 +76,21 @@ pub fn run(
     writer.flush(output)
 }
 
-/// Hands each super-k-mer of a part to `each`, with its weight.
+/// Hands each super-k-mer of a part to `each`, with its weight. `decoded` sees each chunk first, as the part holds it.
 #[inline(always)]
 pub fn scan(
     job: &KmerJob,
     part: &Piece,
+    mut decoded: impl FnMut(&ReadChunk) -> Result<(), Fault>,
     mut each: impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     let (mut reader, mut chunk, mut scanner) =
         (part.reader(), ReadChunk::default(), Scanner::new(job.geometry));
-    while chunk.read(&mut reader, job.params.k, job.packing)? {
+    while chunk.read_whole(&mut reader, job.packing)? {
+        decoded(&chunk)?;
+        if !chunk.narrow(job.params.k) {
+            continue;
+        }
         let super_kmers = scanner.scan(&chunk);
         cpu::fastest(
             #[inline(always)]

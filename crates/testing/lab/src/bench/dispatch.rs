@@ -83,6 +83,7 @@ fn submit(cluster: &Cluster, tasks: u32, number: u32) -> Result<JobId> {
     let id = block_on(client.open_upload(&upload))?.id;
     let (parts, attachments, inputs) = Default::default();
     block_on(client.submit_upload(&Submission {
+        content_sum: None,
         order: Vec::new(),
         program_files: Vec::new(),
         id,

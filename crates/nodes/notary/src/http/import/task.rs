@@ -236,7 +236,7 @@ impl Task {
             return Ok(ack);
         }
         notary.charge(&self.upload, part.name()).await?;
-        notary.take_part(self.upload.job, &self.upload.draft, part).await
+        notary.take_part(self.upload.job, &self.upload.draft, part, false).await
     }
 }
 

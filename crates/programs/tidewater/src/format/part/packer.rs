@@ -2,10 +2,11 @@
 
 use std::io;
 
+use assay_dataflow::ContentSum;
 use assay_program::PartWriter;
 
-use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES, put_lengths};
-use crate::{PackedFor, Packing, cpu, params::K_MIN};
+use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES, put_lengths, sequences};
+use crate::{PackedFor, Packing, cpu, format::sequence_sum::sum_of, params::K_MIN};
 
 const CHUNK_BASES_MIN: usize = 128;
 const _: () = assert!(CHUNK_BASES_MIN / 4 > REPEATED_BASES, "a sequence that is split has enough to repeat");
@@ -41,6 +42,7 @@ pub struct Packer<'a, 'p> {
     letters: Vec<u8>,
     lengths: Vec<usize>,
     open: usize,
+    sum: ContentSum,
     parts: &'a mut PartWriter<'p>,
 }
 
@@ -58,6 +60,7 @@ impl<'a, 'p> Packer<'a, 'p> {
             letters,
             lengths,
             open: 0,
+            sum: ContentSum::default(),
             parts,
         }
     }
@@ -99,9 +102,11 @@ impl<'a, 'p> Packer<'a, 'p> {
         self.open = self.letters.len();
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
+    /// Returns the [sum](sum_of) over all the sequences that it has written.
+    pub fn finish(mut self) -> io::Result<ContentSum> {
         self.end_sequence();
-        self.write_chunk()
+        self.write_chunk()?;
+        Ok(self.sum)
     }
 
     fn append(&mut self, mut letters: &[u8]) -> io::Result<()> {
@@ -143,7 +148,6 @@ impl<'a, 'p> Packer<'a, 'p> {
                 part.extend([LABELLED, label.encode()]);
             }
             put_lengths(part, &self.lengths);
-            self.lengths.clear();
             let (fours, rest) = self.letters[..self.open].as_chunks::<4>();
             let start = part.len();
             part.resize(start + fours.len(), 0);
@@ -154,6 +158,8 @@ impl<'a, 'p> Packer<'a, 'p> {
             if !rest.is_empty() {
                 part.push(pack(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(b'A'))));
             }
+            self.sum += sum_of(sequences(&part[start..], &self.lengths, self.is_continued));
+            self.lengths.clear();
         })
     }
 }

@@ -1,0 +1,185 @@
+//! A client that rewrites its parts between parsing and sending is held to what it has parsed.
+
+use std::sync::Arc;
+
+use assay_client::{InputSource, JobRequest, ProgressBar, ReadOptions, TidewaterPlanner};
+use assay_commitment::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+use assay_lab::waiting::block_on;
+use assay_program::{
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
+    collect_parts, in_order,
+};
+
+use super::*;
+
+/// A sequence of a plain part, at a base a byte.
+#[derive(Clone)]
+struct Sequence {
+    bases: Vec<u8>,
+    is_continued: bool,
+}
+
+impl Sequence {
+    fn flip(&mut self) {
+        self.bases = self.bases.iter().rev().map(|base| 3 - base).collect();
+    }
+
+    fn of_part(mut part: &[u8]) -> Vec<Self> {
+        let mut all = Vec::new();
+        while let [0, label, rest @ ..] = part {
+            let (mut lengths, mut is_continued) = (Vec::new(), label & 1 == 1);
+            part = rest;
+            while let times @ 1.. = varint(&mut part) {
+                lengths.extend(vec![varint(&mut part); times]);
+            }
+            let packed = part.split_off(..lengths.iter().sum::<usize>().div_ceil(4)).unwrap();
+            let mut bases = packed.iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
+            for length in lengths {
+                let bases = bases.by_ref().take(length).collect();
+                all.push(Self { bases, is_continued: std::mem::take(&mut is_continued) });
+            }
+        }
+        all
+    }
+
+    fn as_chunk(&self) -> Vec<u8> {
+        let length = match self.bases.len() {
+            short @ ..128 => vec![short as u8],
+            long => vec![long as u8 | 128, (long >> 7) as u8],
+        };
+        let packed = self.bases.chunks(4).map(|four| four.iter().rfold(0, |byte, base| byte << 2 | base));
+        [0, self.is_continued.into(), 1].into_iter().chain(length).chain([0]).chain(packed).collect()
+    }
+}
+
+fn varint(bytes: &mut &[u8]) -> usize {
+    let byte = usize::from(*bytes.split_off_first().unwrap());
+    if byte < 128 { byte } else { byte - 128 + (varint(bytes) << 7) }
+}
+
+/// The k-mer program, but it sorts and flips its sequences into bins, and then has this done to those.
+struct Regrouping(Bug, Option<Arc<dyn Program>>);
+type Bug = fn(&mut Vec<Vec<Sequence>>);
+
+impl Catalog for Regrouping {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
+    fn load(&self, pipeline: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        Ok(Arc::new(Self(self.0, Some(assay_tidewater::load(pipeline)?))))
+    }
+}
+
+impl Program for Regrouping {
+    fn cut(
+        &self,
+        files: &[InputFile],
+        cutting: &CutOptions,
+        emit: &Emit,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        let (mut read, mut bins) = (Vec::new(), vec![Vec::new(); 4]);
+        let parts =
+            collect_parts(|emit| self.1.as_ref().unwrap().cut(files, cutting, emit).map(|it| read = it))?;
+        for mut sequence in parts.iter().flat_map(|part| Sequence::of_part(part)).rev() {
+            if !sequence.is_continued && sequence.bases[1] < 2 {
+                sequence.flip();
+            }
+            bins[usize::from(sequence.bases[0])].push(sequence);
+        }
+        self.0(&mut bins);
+        let mut parts = bins.iter().map(|bin| bin.iter().flat_map(Sequence::as_chunk).collect());
+        parts.try_for_each(in_order(emit)).map_err(CutError::Emit)?;
+        Ok(read)
+    }
+
+    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
+        unreachable!("clients run no tasks")
+    }
+}
+
+fn continuation(bins: &mut [Vec<Sequence>]) -> &mut Sequence {
+    bins.iter_mut().flatten().find(|it| it.is_continued).unwrap()
+}
+
+const NO_BUG: Bug = |_| ();
+const BUGS: [(&str, Bug); 7] = [
+    ("a dropped read", |bins| _ = bins[1].pop()),
+    ("a lost bin", |bins| _ = bins.pop()),
+    ("a doubled bin", |bins| bins.push(bins[0].clone())),
+    ("a read in place of another", |bins| bins[2][5] = bins[2][6].clone()),
+    ("a wrong base", |bins| bins[3][7].bases[10] ^= 1),
+    ("a flipped continuation", |bins| continuation(bins).flip()),
+    ("a lost label", |bins| continuation(bins).is_continued = false),
+];
+const OPTIONS: ReadOptions = ReadOptions { threads: 2, checksums: true, allow_repeats: false };
+
+/// Short reads, and then one that takes several chunks.
+fn reads_with_a_long_one() -> Reads {
+    let reads = Reads::new("1M", 1);
+    let text = fs::read_to_string(&reads.file).unwrap();
+    let long: String = text.lines().skip(1).step_by(4).take(100).collect::<String>().replace('N', "");
+    fs::write(&reads.file, format!("{text}@long\n{long}\n+\n{}\n", "I".repeat(long.len()))).unwrap();
+    Reads { root: assay().reference([&reads.file]).unwrap(), ..reads }
+}
+
+fn request(reads: &Reads, key: &str) -> JobRequest {
+    JobRequest {
+        plan: Box::new(TidewaterPlanner::default()),
+        input: InputSource::inspect(std::slice::from_ref(&reads.file)).unwrap(),
+        datasets: Vec::new(),
+        room: Default::default(),
+        key: key.into(),
+        options: OPTIONS,
+        name: None,
+    }
+}
+
+fn submit(cluster: &Cluster, request: &JobRequest, bug: Bug) -> anyhow::Result<JobId> {
+    Ok(block_on(cluster.client().submit(request, &Regrouping(bug, None), &ProgressBar::hidden()))?.0)
+}
+
+#[track_caller]
+fn assert_caught<T>(bug: &str, outcome: anyhow::Result<T>) {
+    let Err(refusal) = outcome else { panic!("{bug} was accepted") };
+    assert!(format!("{refusal:#}").contains("do not hold exactly the records"), "{bug}: {refusal:#}");
+}
+
+/// All tries have one key, so each finds parts that earlier ones have saved, right and wrong.
+#[test]
+fn no_bug_between_parsing_and_sending_gets_a_job_acknowledged() {
+    let (cluster, reads) = (cluster("--workers 2"), reads_with_a_long_one());
+    let request = request(&reads, "same");
+    for (name, bug) in BUGS {
+        assert_caught(name, submit(&cluster, &request, bug));
+    }
+    assert_eq!(cluster.command(["job", "list", "--json"]).succeed().unwrap().trim(), "[]");
+    let tallied = intake::parts_tallied(&cluster);
+    let job = submit(&cluster, &request, NO_BUG).unwrap();
+    assert_eq!(intake::parts_tallied(&cluster), tallied, "the saved parts' sums were kept");
+    reads.expect_result(&cluster, job);
+}
+
+#[test]
+fn no_such_bug_lets_a_source_finish() {
+    let (cluster, reads) = (cluster("--workers 2"), reads_with_a_long_one());
+    let (client, input) = (cluster.client(), request(&reads, "").input);
+    let job = block_on(client.open_sources(Default::default(), 1, "key".into(), Default::default())).unwrap();
+    let add = |bug| {
+        block_on(client.add_source(
+            (job, 0),
+            (&input, OPTIONS),
+            &Regrouping(bug, None),
+            &ProgressBar::hidden(),
+        ))
+    };
+    for (name, bug) in BUGS {
+        assert_caught(name, add(bug));
+    }
+    let close = || block_on(client.close_sources(job, None, false, false));
+    assert!(close().unwrap_err().to_string().contains("not every source has finished"));
+    add(NO_BUG).unwrap();
+    close().unwrap();
+    reads.expect_result(&cluster, job);
+}
