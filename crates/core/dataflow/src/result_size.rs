@@ -11,13 +11,13 @@ pub enum ResultSize {
     Estimated {
         /// The part that does not depend on the input.
         bytes: u64,
-        /// The rest, as a share of the input's stored size.
+        /// The rest, as a share of the input's unpacked size.
         percent_of_input: u32,
     },
 }
 
 impl ResultSize {
-    /// The size for an input of this many stored bytes.
+    /// The size for an input of this many unpacked bytes.
     pub fn for_input(self, input_bytes: u64) -> u64 {
         match self {
             Self::Given(bytes) => bytes,

@@ -40,6 +40,7 @@ impl Ledger {
             Action::AnnounceSource { upload: id, .. }
             | Action::NoteOlderReader(id)
             | Action::StateSound(id)
+            | Action::NoteUnpacked(id, _)
             | Action::NoteInputVersion(id, _)
             | Action::FinishSource { upload: id, .. }
             | Action::KeepUpload(id)

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::fuel_reports::{AllFuelReports, FuelReports};
 use crate::{AccountId, Job};
 
-/// A built-in stage declares no fuel, and its work grows with the job's input. A kilobyte is worth as much as a millisecond.
+/// A built-in stage declares no fuel, and its work grows with the job's unpacked input. A kilobyte is worth as much as a millisecond.
 const INPUT_BYTES_PER_POINT: u64 = 1000;
 
 /// One account's part in a finalized result.
@@ -59,7 +59,7 @@ impl Job {
     /// What each account earns if the job finalizes as it stands, the most first.
     pub(crate) fn count_points(&self, fuel: &FuelReports) -> Vec<Contribution> {
         let of_stage =
-            |stage| points_per_run(&self.pipeline, self.input.bytes, stage, fuel.per_run(self, stage));
+            |stage| points_per_run(&self.pipeline, self.unpacked_bytes(), stage, fuel.per_run(self, stage));
         let per_run: Vec<_> = (0..self.stages.len() as u8).map(of_stage).collect();
         let mut points = BTreeMap::<AccountId, u64>::new();
         for (&(account, stage), &runs) in self.vouching_runs.iter().filter(|&(_, &runs)| runs > 0) {

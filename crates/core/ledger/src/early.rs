@@ -15,13 +15,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use assay_commitment::{PieceRef, PieceTable};
+use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, PARTS_MAX, PIECES_PER_TASK_MAX, Pipeline, Splits, Stage, TaskId, share};
 use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload, load::Load,
+    AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload,
+    load::Load, unpacked::Savings,
 };
 
 /// How many mappers the close may have to add. They can read all the parts that a job may have.
@@ -38,9 +39,9 @@ pub struct Extension {
     pub audits: AuditPolicy,
     /// Any of them that an earlier extension had are ignored.
     pub parts: Vec<PieceRef>,
-    /// About how much each of the next mappers should read.
+    /// About how much each of the next mappers should read, unpacked.
     pub split_bytes: u64,
-    /// The submitter's guess of the whole input's size, for the scheduler's estimates.
+    /// The submitter's guess of the whole input's unpacked size, for the scheduler's estimates.
     pub expected_bytes: u64,
     /// By which the scheduler tells that an upload has been left.
     pub at: UnixTime,
@@ -57,10 +58,10 @@ pub struct OpenInput {
     /// How many mappers it would have if the submitter's guess were right.
     pub(crate) expected_mappers: u32,
     pub(crate) split_bytes: u64,
-    /// Every part that it has got, and their size.
+    /// Every part that it has got, and their unpacked size.
     pub(crate) known: OrdSet<PieceRef>,
     pub(crate) known_bytes: u64,
-    /// Those of them that do not yet fill a split, and their size.
+    /// Those of them that do not yet fill a split, and their unpacked size.
     pub(crate) waiting: Vector<PieceRef>,
     pub(crate) waiting_bytes: u64,
 }
@@ -84,9 +85,10 @@ impl OpenInput {
     }
 
     /// Deals the parts that no mapper has among as many more as they fill.
-    fn deal(&self, rest: &[PieceRef], splits: &mut Splits) {
+    fn deal(&self, rest: &[PieceRef], savings: &Savings, splits: &mut Splits) {
         let (parts, room) = (rest.len() as u32, self.mappers_max() - splits.count());
-        let filled = PieceTable(rest.to_vec()).bytes().div_ceil(self.split_bytes.max(1));
+        let unpacked = rest.iter().fold(0u64, |sum, &part| sum.saturating_add(savings.unpacked_bytes(part)));
+        let filled = unpacked.div_ceil(self.split_bytes.max(1));
         let filled = filled.min(parts.min(room).into()) as u32;
         let ways = filled.max(parts.div_ceil(PIECES_PER_TASK_MAX)).max((splits.count() == 0).into());
         for range in (0..ways).map(|index| share(index, ways, parts)) {
@@ -133,10 +135,12 @@ impl Ledger {
         let grown = self.early_load(id).map(|(pipeline, known)| (pipeline, known + parts.len()));
         self.set_upload_load(id, Load::of_upload(&upload, grown))?;
         if self.running.contains(&id) {
+            let mut savings = self.savings(id);
             let job = self.job_mut(id);
             let before = job.splits.count();
-            job.append(parts, split_bytes, expected_bytes, at);
+            job.append(parts, &mut savings, split_bytes, expected_bytes, at);
             changes.extend((before..job.splits.count()).map(|index| Change::Task(id, TaskId::new(0, index))));
+            self.keep_savings(id, savings);
         }
         Ok(Outcome::Done)
     }
@@ -158,7 +162,11 @@ impl Ledger {
                 Job { open: begun.open.clone(), ..afresh }
             }
         };
-        job.close(&submission.pipeline, unread.as_deref().unwrap_or(&submission.parts));
+        job.close(
+            &submission.pipeline,
+            unread.as_deref().unwrap_or(&submission.parts),
+            &self.savings(upload.job),
+        );
         // It may have gained mappers. Every runner rejects an invalid pipeline's tasks, also those that were run before.
         job.pipeline.validate().map_err(|invalid| invalid.to_string())?;
         Ok(job)
@@ -211,7 +219,14 @@ impl Job {
         }
     }
 
-    fn append(&mut self, parts: Vec<PieceRef>, split_bytes: u64, expected_bytes: u64, at: UnixTime) {
+    fn append(
+        &mut self,
+        parts: Vec<PieceRef>,
+        savings: &mut Savings,
+        split_bytes: u64,
+        expected_bytes: u64,
+        at: UnixTime,
+    ) {
         let open = self.open.as_mut().expect("an early job is open");
         let usable = open.mappers_max() - CLOSING_MAPPERS;
         for part in parts {
@@ -219,12 +234,14 @@ impl Job {
             if room == 0 || open.known.len() == PARTS_MAX as usize || open.known.insert(part).is_some() {
                 continue;
             }
-            (open.extended, open.known_bytes) = (at, open.known_bytes.saturating_add(part.bytes));
+            let bytes = savings.unpacked_bytes(part);
+            savings.of_early_parts += savings.of(part);
+            (open.extended, open.known_bytes) = (at, open.known_bytes.saturating_add(bytes));
             // However wrong the guess of its size was, there is always room for the input to double.
             open.split_bytes = split_bytes.max(open.known_bytes / u64::from(room));
             open.waiting.push_back(part);
-            open.waiting_bytes = open.waiting_bytes.saturating_add(part.bytes);
-            let is_full = open.waiting_bytes.saturating_add(part.bytes / 2) >= open.split_bytes;
+            open.waiting_bytes = open.waiting_bytes.saturating_add(bytes);
+            let is_full = open.waiting_bytes.saturating_add(bytes / 2) >= open.split_bytes;
             if is_full || open.waiting.len() == PIECES_PER_TASK_MAX as usize {
                 Arc::make_mut(&mut self.splits).push(std::mem::take(&mut open.waiting));
                 open.waiting_bytes = 0;
@@ -233,7 +250,12 @@ impl Job {
         let (count, mapped_bytes) = (u64::from(self.splits.count()), open.known_bytes - open.waiting_bytes);
         let each = mapped_bytes.checked_div(count).unwrap_or(0).max(open.split_bytes).max(1);
         let expected = (expected_bytes.max(open.known_bytes) / each).clamp(1, usable.into());
-        (open.expected_mappers, self.input.bytes) = (expected as u32, expected.saturating_mul(each));
+        // The parts to come are taken to shrink as those so far.
+        let unpacked = expected.saturating_mul(each);
+        let saved =
+            u128::from(unpacked) * u128::from(savings.of_early_parts) / u128::from(open.known_bytes.max(1));
+        self.saved_bytes = saved as u64;
+        (open.expected_mappers, self.input.bytes) = (expected as u32, unpacked - self.saved_bytes);
         self.fit_mappers_to_splits();
     }
 
@@ -259,9 +281,9 @@ impl Job {
     }
 
     /// Gives the `unread` parts to its last mappers, and the later stages their `submitted` plan. None of those has an output yet.
-    fn close(&mut self, submitted: &Pipeline, unread: &[PieceRef]) {
+    fn close(&mut self, submitted: &Pipeline, unread: &[PieceRef], savings: &Savings) {
         let open = self.open.take().expect("an early job is open");
-        open.deal(unread, Arc::make_mut(&mut self.splits));
+        open.deal(unread, savings, Arc::make_mut(&mut self.splits));
         let mut pipeline = Pipeline { input_ends: Vec::new(), ..submitted.clone() };
         pipeline.stages[0] = open.plan.stage(0).clone();
         self.tasks.splice(1.., pipeline.stages[1..].iter().map(|_| Vector::new()));

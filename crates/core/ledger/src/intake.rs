@@ -189,6 +189,8 @@ impl Ledger {
         let bytes = distinct_bytes(pieces).max(dataset.bytes);
         self.check_weight(&dataset.owner, &submission.pipeline)?;
         self.check_quota(&dataset.owner, bytes - dataset.bytes)?;
+        job.saved_bytes = self.saved_of_listed(id, &own_parts, &open.includes);
+        let savings = self.savings(id).narrowed_to(&own_parts);
         let own_files =
             job.acknowledge(submission, included.flat_map(|it| it.files.iter().cloned()).collect());
         let mut input =
@@ -214,6 +216,7 @@ impl Ledger {
         self.job_count += 1;
         self.edits.taken_up.remove(&id);
         self.jobs.insert(id, Arc::new(job));
+        self.keep_savings(id, savings);
         self.note_parents(id);
         self.inherit_older_reader(id);
         self.running.insert(id);

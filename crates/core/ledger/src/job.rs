@@ -92,6 +92,9 @@ pub struct Job {
     pub(crate) claim: Claim,
     /// The name under which its whole input was kept, if it was.
     pub dataset: Option<DatasetName>,
+    /// By how much its [unpacked](Self::unpacked_bytes) input is larger than `input`. It is 0 once the job has ended.
+    #[serde(skip)]
+    pub(crate) saved_bytes: u64,
 }
 
 /// The runs for which one account will be credited, and the size of their outputs.
@@ -246,6 +249,7 @@ impl Job {
             is_deleted: false,
             claim: Claim::default(),
             dataset: None,
+            saved_bytes: 0,
             inputs: Arc::default(),
             program_files: Arc::default(),
             input: PieceRef { hash: PieceTable(Vec::new()).root().0, bytes: 0 },
@@ -419,7 +423,7 @@ impl Job {
     /// Frees the tasks of a job that has ended. It keeps its counts and its taints, which take a few kilobytes.
     pub(crate) fn drop_tasks(&mut self) {
         (self.tasks, self.involvements, self.earnings, self.vouching_runs, self.splits) = Default::default();
-        self.claim = Claim::default();
+        (self.claim, self.saved_bytes) = Default::default();
         if self.phase == Phase::Failed {
             self.drop_data();
         }

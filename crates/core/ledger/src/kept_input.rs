@@ -182,6 +182,7 @@ impl Ledger {
     /// Frees the input of a job that has just ended, unless it is to be kept. Returns the name under which it can be read again.
     pub(crate) fn release_input(&mut self, job: JobId, must_keep: bool) -> Option<DatasetName> {
         let mut dataset = self.datasets.remove(DatasetId::Input(job)).expect("a job pins its input");
+        let savings = self.added_in_8.savings.remove(&job);
         let Contents::Input(input) = &mut dataset.contents else { panic!("the job was acknowledged") };
         input.includes.iter().for_each(|&id| self.datasets.touch(DatasetId::Input(id)));
         if let Some(same) = self.same_as(input).filter(|_| !input.is_kept) {
@@ -200,6 +201,7 @@ impl Ledger {
         }
         dataset.grant = Footprint::new(in_whole_blocks(dataset.bytes, input.parts.len() as u64), 0);
         dataset.since = None;
+        self.added_in_8.savings.extend(savings.map(|savings| (job, savings)));
         self.datasets.insert(DatasetId::Input(job), dataset);
         Some(name)
     }

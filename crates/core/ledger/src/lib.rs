@@ -44,6 +44,7 @@ mod sign_up;
 mod sources;
 mod standing;
 mod task;
+mod unpacked;
 mod work;
 
 use std::sync::Arc;

@@ -12,7 +12,7 @@
 //! 4. An order whose sender has not said how much it had seen may be of any age. It is refused unless nothing can have
 //!    overtaken it.
 
-use assay_commitment::Hash;
+use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{DatasetName, JobId};
 use assay_protocol::{Project, ProjectField, QuotaField};
 use imbl::{OrdSet, Vector};
@@ -112,6 +112,8 @@ pub enum Action {
     NoteInputVersion(JobId, Hash),
     /// Notes that an upload's doubted input is [stated to be sound](Ledger::is_stated_sound).
     StateSound(JobId),
+    /// Notes the [unpacked sizes](Ledger::unpacked_bytes) of an upload's compressed parts. The proposer has checked the notaries' signatures.
+    NoteUnpacked(JobId, Vec<(PieceRef, u64)>),
 }
 
 impl Action {
@@ -358,7 +360,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
-            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::StateSound(_) | Action::NoteInputVersion(..) => None,
+            Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::StateSound(_) | Action::NoteInputVersion(..) | Action::NoteUnpacked(..) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
@@ -418,6 +420,7 @@ impl Ledger {
             Action::KeepUpload(id) => return self.keep_input(id),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
+            Action::NoteUnpacked(upload, sizes) => return self.note_unpacked(upload, sizes),
             Action::StateSound(upload) => return self.state_sound(upload),
             Action::NoteInputVersion(upload, version) => return self.note_input_version(upload, version),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {

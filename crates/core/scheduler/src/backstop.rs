@@ -160,7 +160,7 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
     let may_act = !state.is_expecting_runners();
     // Readers go first, so that the inputs which they lack are rescued in the same tick.
     for stage in (0..job.stages.len() as u8).rev() {
-        let allowance = allowance(job.assigned_pipeline(), job.input.bytes, stage, grid);
+        let allowance = allowance(job.assigned_pipeline(), job.unpacked_bytes(), stage, grid);
         let waits = &mut state.stage_mut(job.id, stage).waits;
         waits.advance(elapsed.div_duration_f64(allowance));
         if !may_act {

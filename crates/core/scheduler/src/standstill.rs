@@ -40,7 +40,7 @@ use crate::{
 /// that is under way. At 20 TB that is four minutes.
 fn patience(state: &State, job: &Job) -> Duration {
     let soft = &state.jobs[&job.id];
-    let split_bytes = job.input.bytes / u64::from(job.expected_tasks(job.pipeline.input_stage()));
+    let split_bytes = job.unpacked_bytes() / u64::from(job.expected_tasks(job.pipeline.input_stage()));
     let under_way = job.pipeline.stages.iter().zip(&soft.stages).filter(|(_, soft)| soft.running > 0);
     let fuel_s = |it: Budget| u64::from(it.kernel_seconds.max(it.seal_seconds)) * u64::from(Budget::SLOWDOWN);
     let fuel_s = under_way.filter_map(|(stage, _)| stage.budget).map(fuel_s).max().unwrap_or(0);

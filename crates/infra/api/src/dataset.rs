@@ -60,6 +60,9 @@ pub struct DatasetContents {
     /// The hashes and lengths of its parts, each as often as it counts.
     #[schema(value_type = Vec<Object>)]
     pub parts: Vec<PieceRef>,
+    /// For each of those, its size if it were not compressed. A coordinator of 0.8.0 has no compressed parts, and leaves this out.
+    #[serde(default)]
+    pub unpacked_bytes: Vec<u64>,
     /// The programs that packed them. A job may have to run an earlier version, to read what an earlier release packed.
     #[schema(value_type = Vec<Object>)]
     pub packed_by: Vec<ProgramRef>,
@@ -69,6 +72,14 @@ pub struct DatasetContents {
     /// Whether the grid knows that no release before 0.6.0 read any of its files. Those read some files otherwise.
     #[serde(default)]
     pub read_as_today: bool,
+}
+
+impl DatasetContents {
+    /// Each part with its unpacked size.
+    pub fn sized_parts(&self) -> impl Iterator<Item = (PieceRef, u64)> {
+        let unpacked = |at: usize| self.unpacked_bytes.get(at).copied();
+        self.parts.iter().enumerate().map(move |(at, &part)| (part, unpacked(at).unwrap_or(part.bytes)))
+    }
 }
 
 /// How the store's room is used, in bytes of one copy.

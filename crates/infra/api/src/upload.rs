@@ -154,9 +154,9 @@ pub struct Extension {
     /// A notary's storage acknowledgement for each part. If one of them is not submitted in the end, the work begins again.
     #[schema(value_type = Vec<Object>)]
     pub parts: Vec<Signed<StorageAck>>,
-    /// About how much each of the next mappers should read.
+    /// About how much each of the next mappers should read, unpacked.
     pub split_bytes: u64,
-    /// A guess of the size of all the upload's parts.
+    /// A guess of the unpacked size of all the upload's parts.
     pub expected_bytes: u64,
 }
 

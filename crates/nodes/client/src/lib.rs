@@ -47,7 +47,7 @@ pub use door::RoomOptions;
 pub use error::{Error, NodeFailures};
 pub use indicatif::ProgressBar;
 pub use input::{InputCommand, InputSource, LocalFile};
-pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
+pub use plan::{InputSample, JobPlanner, SizedPart, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
 pub use submit::{JobRequest, UnfinishedUpload};
 pub use verify::{Verified, verify, verify_selection};

@@ -15,6 +15,9 @@ use indicatif::DecimalBytes;
 /// A file's size, unless it is a pipe, and its first byte if it has one.
 pub type InputSample = (Option<u64>, Vec<u8>);
 
+/// A part, and its unpacked size.
+pub type SizedPart = (PieceRef, u64);
+
 /// How the planner is told that the input's size is not known.
 pub(crate) const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
 /// So many bases are stored in so many bytes. The reads' lengths add about a tenth.
@@ -50,11 +53,11 @@ pub trait JobPlanner: Send + Sync {
     }
 
     /// Puts the parts in the order in which the job reads them. The order must depend only on `parts`.
-    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
+    fn arrange(&self, parts: Vec<SizedPart>) -> Vec<SizedPart> {
         parts
     }
 
-    /// The pipeline for the parts that were really cut.
+    /// The pipeline for the parts that were really cut, given their unpacked sizes.
     fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
 
     /// The planner for work during the upload, if this kind of job has any.
@@ -148,8 +151,8 @@ impl JobPlanner for TidewaterPlanner {
         declared_cutting(draft, bases(declared), measured, 1)
     }
 
-    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
-        plan::interleave(parts, |part| part.bytes)
+    fn arrange(&self, parts: Vec<SizedPart>) -> Vec<SizedPart> {
+        plan::interleave(parts, |&(_, unpacked_bytes)| unpacked_bytes)
     }
 
     fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
@@ -273,7 +276,7 @@ pub(crate) fn check_parts(
 /// A dataset as the planner sees it: like FASTA with as many bases. That goes by its parts, which never change. Its size in the
 /// store drops when its own job ends.
 pub(crate) fn sample_of(dataset: &assay_api::DatasetContents) -> InputSample {
-    let bytes: u64 = BTreeSet::from_iter(&dataset.parts).iter().map(|part| part.bytes).sum();
+    let bytes: u64 = BTreeSet::from_iter(dataset.sized_parts()).iter().map(|(_, unpacked)| unpacked).sum();
     (Some(bytes.saturating_mul(4)), vec![b'>'])
 }
 

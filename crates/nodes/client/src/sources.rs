@@ -161,7 +161,7 @@ impl Client {
         }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
-        let names = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
+        let names = Vec::from_iter(finished.iter().flat_map(|source| source.parts.clone()));
         // The acknowledgement says that all input is stored now, and a source may have finished days ago.
         let uploader = Uploader::new(self, &upload, &ProgressBar::hidden());
         let acks = uploader.confirm_all(&names).await.map_err(|(part, why)| {
@@ -170,7 +170,8 @@ impl Client {
                 "source {index} is not all stored. If some is lost, run `assay job add {id} --source {index} FILES...` again"
             ))
         })?;
-        let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
+        let sized = names.into_iter().map(|name| (name, acks[&name].body.unpacked_bytes()));
+        let (names, sizes): (Vec<_>, Vec<_>) = plan.arrange(sized.collect()).into_iter().unzip();
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
         let closing = Closing { pipeline, parts, name, allow_repeats, assume_sound };

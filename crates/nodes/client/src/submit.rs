@@ -29,7 +29,7 @@ use crate::{
     link_time::Inflow,
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
-    plan::{InputSample, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
+    plan::{InputSample, SizedPart, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
     repeats::{self, FilesRead},
     unpacked_size,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
@@ -69,9 +69,10 @@ impl JobRequest {
         self.datasets.iter().chain(self.input.datasets()).collect()
     }
 
-    /// All the parts that the job reads, in its order.
-    pub(crate) fn arrange(&self, uploaded: Vec<PieceRef>) -> Vec<PieceRef> {
-        self.plan.arrange(self.datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
+    /// All the parts that the job reads, in its order, and their unpacked sizes.
+    pub(crate) fn arrange(&self, uploaded: impl Iterator<Item = SizedPart>) -> (Vec<PieceRef>, Vec<u64>) {
+        let all = self.datasets.iter().flat_map(DatasetContents::sized_parts).chain(uploaded);
+        self.plan.arrange(all.collect()).into_iter().unzip()
     }
 
     /// The grid makes this check only for the datasets that it is told of.
@@ -345,7 +346,9 @@ impl Client {
                 }
             };
             let (names, inputs) = Cutter::start(program, files, cutting, *options, progress).names().await?;
-            if PieceTable(request.arrange(names)).root().0 != submitted {
+            if PieceTable(request.arrange(names.into_iter().map(|name| (name, name.bytes))).0).root().0
+                != submitted
+            {
                 return Err(OtherInput { key: key.clone(), job: upload.id }.into());
             }
             return Ok(read.clone().with(files, &inputs));
@@ -380,8 +383,8 @@ impl Client {
         let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
-        let names = request.arrange(parts.iter().map(|ack| ack.body.piece).collect());
-        let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
+        let (names, sizes) =
+            request.arrange(parts.iter().map(|ack| (ack.body.piece, ack.body.unpacked_bytes())));
         let (parts, order) = if datasets.is_empty() {
             let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
             (names.iter().map(|name| acks[name].clone()).collect(), Vec::new())

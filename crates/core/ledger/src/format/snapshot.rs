@@ -72,7 +72,9 @@ impl From<Versioned> for Snapshot {
             Versioned::V4(ledger) | Versioned::V5(ledger) => *ledger,
             Versioned::V6(both) => Ledger { added: both.1, ..both.0 },
             Versioned::V7(all) => Ledger { added: all.1, added_in_7: all.2, ..all.0 },
-            Versioned::V8(all) => Ledger { added: all.1, added_in_7: all.2, added_in_8: all.3, ..all.0 },
+            Versioned::V8(all) => {
+                Ledger { added: all.1, added_in_7: all.2, added_in_8: all.3, ..all.0 }.with_jobs_savings()
+            }
         })
     }
 }
@@ -201,6 +203,7 @@ macro_rules! earlier_job {
                 let claim = Default::default();
                 let contributions = Arc::new(Contributions::of(&job.contributions));
                 let mut job = Self {
+                    saved_bytes: 0,
                     $($early: job.$early,)* open, $($field: job.$field,)* contributions, $($late: job.$late,)*
                     claim, dataset: None
                 };

@@ -38,18 +38,33 @@ impl OpenUpload {
 impl Ledger {
     /// The demand of an upload that has stored `bytes`.
     pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
-        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes())
+        // What was announced is unpacked, since no client knows beforehand how far its parts will shrink.
+        let sizes = [bytes, self.with_savings(open, bytes)].map(|it| it.max(open.terms.input_bytes));
+        self.demand(open, open.plan(), sizes, open.working_bytes())
     }
 
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
         let working = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
-        Demand { is_final: true, ..self.demand(open, Some(&job.pipeline), bytes, working) }
+        let sizes = [bytes, self.with_savings(open, bytes)];
+        Demand { is_final: true, ..self.demand(open, Some(&job.pipeline), sizes, working) }
     }
 
-    fn demand(&self, open: &OpenUpload, plan: Option<&Pipeline>, own_bytes: u64, working: u64) -> Demand {
+    /// The unpacked size of an upload that has stored `bytes`, as far as it is known.
+    fn with_savings(&self, open: &OpenUpload, bytes: u64) -> u64 {
+        bytes.saturating_add(self.saved_bytes([open.upload.job].into_iter()))
+    }
+
+    fn demand(
+        &self,
+        open: &OpenUpload,
+        plan: Option<&Pipeline>,
+        [own_bytes, own_unpacked]: [u64; 2],
+        working: u64,
+    ) -> Demand {
         let included = open.includes.iter().filter_map(|&id| self.datasets.get(DatasetId::Input(id)));
-        let input_bytes = included.map(|dataset| dataset.bytes).fold(own_bytes, u64::saturating_add);
+        let input_bytes = included.map(|dataset| dataset.bytes).fold(own_unpacked, u64::saturating_add);
+        let input_bytes = input_bytes.saturating_add(self.saved_bytes(open.includes.iter().copied()));
         let result_bytes = open.terms.result.for_input(input_bytes);
         let result_bytes = plan.map_or(result_bytes, |plan| outputs_in_whole_blocks(plan, result_bytes));
         let wanted = claim::with_shares(result_bytes);

@@ -32,6 +32,9 @@ impl Ledger {
     /// Removes a dataset whose grant is what it has written.
     pub(crate) fn release(&mut self, id: DatasetId) {
         let (DatasetId::Input(job) | DatasetId::Result(job)) = id;
+        if id == DatasetId::Input(job) {
+            self.added_in_8.savings.remove(&job);
+        }
         if let Some(dataset) = self.datasets.remove(id) {
             self.hold_for_backup(job, dataset.grant);
         }

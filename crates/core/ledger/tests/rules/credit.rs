@@ -27,6 +27,23 @@ fn points_go_by_declared_work_and_making_an_output_again_earns_none() {
     );
 }
 
+#[test]
+fn a_built_in_stage_earns_as_much_on_compressed_parts_as_on_plain_ones() {
+    let pipeline = Pipeline { parts: 1, ..pipeline(ProofMethod::NextSeal, ProofMethod::Seal) };
+    let (mut grid, part) = (Grid::uploading(pipeline.clone()), PieceRef { hash: Hash([1; 32]), bytes: 2000 });
+    let action = assay_ledger::Action::NoteUnpacked(JOB, vec![(part, 9000)]);
+    let (token, request) = (Hash([0; 32]), Hash([0; 32]));
+    grid.apply(Command::Order(
+        assay_ledger::Order { token, request, edits_seen: 0, is_tagged: true, action }.into(),
+    ));
+    grid.apply(Command::Submit(Submission::bare(JOB, pipeline, vec![part], AuditPolicy::Weighted).into()));
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes());
+    assert_eq!([0, 1].map(|id| grid.ledger.members().account(AccountId(id)).points), [9, 9]);
+}
+
 /// What each run of an audited stage that declares a minute earns, if its accounts report so many milliseconds.
 fn points_for(reports: &[Option<u64>]) -> u64 {
     let auditors = reports.len() as u8 - 1;

@@ -21,7 +21,7 @@ fn mapper(index: u32) -> TaskId {
 }
 
 impl Grid {
-    fn uploading(draft: Pipeline) -> Self {
+    pub fn uploading(draft: Pipeline) -> Self {
         let mut grid = Self { ledger: Ledger::default(), attempts: 0 };
         for worker in 0..5 {
             grid.invite(worker, worker, None);

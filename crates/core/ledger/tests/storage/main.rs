@@ -12,6 +12,7 @@ mod orders;
 mod queue;
 mod room;
 mod statuses;
+mod unpacked;
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};
 use assay_dataflow::{Budget, Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};

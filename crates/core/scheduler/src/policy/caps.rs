@@ -22,8 +22,9 @@ pub(crate) fn of(state: &State, job: &Job, account: AccountId, assigned: &[(Task
     let own = state.fleet.of_account(account).filter(|it| !it.is_over_limit).count().max(1) as u64;
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64;
     // This covers what it reads for attempts that its inventory has yet to tell of.
-    let margin =
-        (job.input.bytes / workers.max(own) * own).saturating_mul(GROWTH_BELIEVED).max(OUTSIZED_BYTES_MIN);
+    let margin = (job.unpacked_bytes() / workers.max(own) * own)
+        .saturating_mul(GROWTH_BELIEVED)
+        .max(OUTSIZED_BYTES_MIN);
     let needed = assigned_bytes(state, job, assigned)
         .saturating_add(estimate::attached_bytes(job).saturating_mul(own));
 

@@ -31,11 +31,23 @@ pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     job.pipeline.producer_stage(stage).map_or(job.input.bytes, written) / tasks(stage)
 }
 
+/// The same, unpacked. A task's computing follows this, and so do the bounds on what it may write. What a mapper is likely to write
+/// follows its packed input, since the repeats that shrink the one shrink the other.
+fn unpacked_bytes(state: &State, job: &Job, stage: u8) -> u64 {
+    match job.pipeline.producer_stage(stage) {
+        None => job.unpacked_bytes() / u64::from(job.expected_tasks(stage)),
+        Some(_) => input_bytes(state, job, stage),
+    }
+}
+
 /// What one task of a stage writes. Its first outputs may all be a liar's, so they are believed only up to a point.
 pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     let read = input_bytes(state, job, stage);
+    // Asking again would double the work for each earlier stage.
+    let unpacked =
+        if job.pipeline.producer_stage(stage).is_none() { unpacked_bytes(state, job, stage) } else { read };
     match state.stage(job.id, stage).output_bytes.get() {
-        Some(median) => median.min(read.saturating_mul(GROWTH_BELIEVED).max(OUTPUT_BYTES_BELIEVED)),
+        Some(median) => median.min(unpacked.saturating_mul(GROWTH_BELIEVED).max(OUTPUT_BYTES_BELIEVED)),
         None if job.pipeline.producer_stage(stage).is_none() => read.saturating_mul(GROWTH_ASSUMED),
         None => read / GROWTH_ASSUMED,
     }
@@ -71,9 +83,9 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     }
     // Skew may put a whole stage's bytes in one output. But a second signer may be a colluder, so no more is believed.
     if task.signers.len() > 1 {
-        return claimed.min(job.input.bytes.saturating_mul(GROWTH_ASSUMED).max(OUTPUT_BYTES_BELIEVED));
+        return claimed.min(job.unpacked_bytes().saturating_mul(GROWTH_ASSUMED).max(OUTPUT_BYTES_BELIEVED));
     }
-    let share_of_input = job.input.bytes / u64::from(job.expected_tasks(id.stage));
+    let share_of_input = job.unpacked_bytes() / u64::from(job.expected_tasks(id.stage));
     // With one sample, the median is this very claim.
     let usual = if sizes.accounts() > 1 {
         output_bytes(state, job, id.stage).max(share_of_input)
@@ -128,10 +140,13 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
     });
     // A mapper is quickest with as much again as its output for scratch. The first guess of its size has room for that. Where
     // most disks could never offer it, the mapper is tried without. The built-in one then scans its input again.
+    // Its scratch has the repeats that compression and its output leave out.
+    let expansion = job.unpacked_bytes().max(1) as f64 / job.input.bytes.max(1) as f64;
+    let scratch = ((written as f64 * expansion) as u64).min(u64::MAX >> 24);
     let has_scratch = job.feeds_a_shuffle(task.stage)
         && state.stage(job.id, task.stage).output_bytes.get().is_some()
-        && (state.disks.workers == 0 || read + 2 * written <= state.disks.median_bytes);
-    let disk = read + if has_scratch { 2 * written } else { written };
+        && (state.disks.workers == 0 || read + written + scratch <= state.disks.median_bytes);
+    let disk = read + written + if has_scratch { scratch } else { 0 };
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
         AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },
@@ -152,7 +167,7 @@ pub(crate) fn is_idle(state: &State, worker: &RunnerState) -> bool {
 
 /// The seconds for which one task of a stage keeps a core busy.
 pub(crate) fn compute_s(state: &State, job: &Job, stage: u8) -> f64 {
-    let assumed = || input_bytes(state, job, stage) as f64 / COMPUTE_RATE_ASSUMED;
+    let assumed = || unpacked_bytes(state, job, stage) as f64 / COMPUTE_RATE_ASSUMED;
     state.stage(job.id, stage).shortest_time.map_or_else(assumed, |time| time.as_secs_f64())
 }
 

@@ -32,8 +32,9 @@ pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
 /// Whether an output that awaits a seal is far larger than its task's share of the job's input.
 pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
-    let limit = OUTSIZED_BYTES_MIN
-        .max((job.input.bytes / u64::from(job.expected_tasks(id.stage))).saturating_mul(OUTSIZED_SHARES));
+    let limit = OUTSIZED_BYTES_MIN.max(
+        (job.unpacked_bytes() / u64::from(job.expected_tasks(id.stage))).saturating_mul(OUTSIZED_SHARES),
+    );
     matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal | ProofMethod::JointSeal)
         && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
 }

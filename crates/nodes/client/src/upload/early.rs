@@ -32,10 +32,10 @@ impl SavedParts {
     pub fn add(&self, ack: &SignedAck) {
         let (untold, bytes) = &mut *self.0.lock().unwrap();
         untold.push(ack.clone());
-        *bytes += ack.body.piece.bytes;
+        *bytes += ack.body.unpacked_bytes();
     }
 
-    /// The size of all that have been saved.
+    /// The unpacked size of all that have been saved.
     fn bytes(&self) -> u64 {
         self.0.lock().unwrap().1
     }

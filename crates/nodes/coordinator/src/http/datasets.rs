@@ -56,12 +56,17 @@ pub async fn show(State(shared): Api, submitter: Submitter, Path(id): Path<Strin
 fn contents(shared: &Shared, submitter: &Submitter, id: &str) -> Result<DatasetContents, Problem> {
     let (ledger, kept) = (&submitter.ledger, find_own(submitter, id)?);
     let files: Vec<_> = with_included(ledger, kept).flat_map(|input| input.files.iter().cloned()).collect();
+    let ids = kept.input.includes.iter().copied().chain([kept.job]);
+    let unpacked = ids
+        .zip(with_included(ledger, kept))
+        .flat_map(|(id, input)| input.parts.iter().map(move |&part| ledger.unpacked_bytes(id, part)));
     Ok(DatasetContents {
         dataset: describe(shared, ledger, kept, ledger.inputs_time_left().remove(&kept.job)),
         packed_by: with_included(ledger, kept).map(|input| input.packed_by.clone()).collect(),
         ancestors: ledger.recorded_sources(&files).into_iter().map(super::report::ancestor).collect(),
         read_as_today: !ledger.may_have_older_reader(kept.job),
         files,
+        unpacked_bytes: unpacked.collect(),
         parts: with_included(ledger, kept).flat_map(|input| input.parts.iter().copied()).collect(),
     })
 }

@@ -207,12 +207,13 @@ pub async fn extend(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(Extension { mut pipeline, parts, split_bytes, expected_bytes }): Json<Extension>,
+    Json(Extension { mut pipeline, parts: acks, split_bytes, expected_bytes }): Json<Extension>,
 ) -> JsonReply<EarlyWork> {
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     check_pipeline(&pipeline, shared.catalog.as_ref())?;
-    let (parts, audits) = (checked(&shared, id, parts).await?, shared.config.apply_assurance(&mut pipeline));
+    let (parts, audits) = (checked(&shared, id, &acks).await?, shared.config.apply_assurance(&mut pipeline));
+    contents::note_sizes(&shared, &submitter, id, &acks).await?;
     if !parts.is_empty() {
         let extension = assay_ledger::Extension {
             upload: id,
@@ -272,6 +273,7 @@ pub async fn submit(
     if submitter.ledger.upload(id).is_some() {
         contents::check_sum(&request.parts, request.content_sum)?;
     }
+    contents::note_sizes(&shared, &submitter, id, &request.parts).await?;
     let Submission { mut pipeline, inputs, mut program_files, name, order, .. } = request;
     let parts = with_datasets(&shared, &submitter, id, parts.0, &order)?;
     let inputs = to_record(&submitter.ledger, &inputs);
@@ -402,9 +404,9 @@ pub(super) fn check_job_name(name: Option<&str>) -> Result<(), Problem> {
 pub(super) async fn checked(
     shared: &Arc<Shared>,
     job: JobId,
-    acks: Vec<Signed<StorageAck>>,
+    acks: &[Signed<StorageAck>],
 ) -> Result<Vec<PieceRef>, Problem> {
-    let shared = shared.clone();
+    let (shared, acks) = (shared.clone(), acks.to_vec());
     let checking = tokio::task::spawn_blocking(move || saved(job, &acks, &shared.config.roster));
     checking.await.map_err(|error| Cause::Unavailable.because(error))?
 }

@@ -114,8 +114,9 @@ pub async fn finish(
     assay_api::Submission::check_file_names(
         others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name),
     )?;
-    let parts = checked(&shared, id, acks.clone()).await?;
+    let parts = checked(&shared, id, &acks).await?;
     contents::check_sum(&acks, content_sum)?;
+    contents::note_sizes(&shared, &submitter, id, &acks).await?;
     let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
     // A source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
@@ -165,7 +166,7 @@ pub async fn close(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(Closing { mut pipeline, parts, name, allow_repeats, assume_sound }): Json<Closing>,
+    Json(Closing { mut pipeline, parts: acks, name, allow_repeats, assume_sound }): Json<Closing>,
 ) -> JsonReply<Acknowledged> {
     submitter.may_change(id)?;
     if submitter.ledger.job(id).is_some() {
@@ -179,7 +180,8 @@ pub async fn close(
     }
     check_job_name(name.as_deref())?;
     check_pipeline(&pipeline, shared.catalog.as_ref())?;
-    let parts = checked(&shared, id, parts).await?;
+    let parts = checked(&shared, id, &acks).await?;
+    contents::note_sizes(&shared, &submitter, id, &acks).await?;
     // Two sources that finish at the same moment do not see each other.
     if !allow_repeats {
         let mut seen = SeenSources::default();

@@ -39,6 +39,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     history.order(Action::NoteCopied(JobId(5), vec![kept]));
     history.order(Action::NoteOlderReader(JobId(5)));
     history.order(Action::NoteInputVersion(JobId(5), Hash::of(b"")));
+    history.order(Action::NoteUnpacked(JobId(5), vec![(assay_commitment::PieceRef::of(b"one"), 9)]));
     let [ledgers_copied, ledgers_due, stores_due] = Default::default();
     history.order(Action::BeginBackup(Backup {
         id: 1,
