@@ -209,6 +209,7 @@ impl Ledger {
         }
         self.forget_reader(id);
         self.added.input_versions.remove(&id);
+        self.added_in_8.uploaded_records.remove(&id);
         if !is_deleted {
             self.undeleted.insert(id);
         }

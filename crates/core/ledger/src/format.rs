@@ -109,6 +109,8 @@ pub(crate) struct AddedIn8 {
     pub stated_sound: OrdSet<JobId>,
     /// The number of the first job that began in this format. See [`Ledger::receipt_has_folders`].
     pub first_job: u64,
+    /// See [`Ledger::uploaded_records`].
+    pub uploaded_records: OrdMap<JobId, assay_program::Fingerprint>,
     /// For each input that has compressed parts.
     pub savings: OrdMap<JobId, crate::unpacked::Savings>,
 }

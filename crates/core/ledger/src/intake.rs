@@ -205,6 +205,9 @@ impl Ledger {
             self.added_in_7.given_sizes.insert(id, bytes);
         }
 
+        if let (Some(records), 8..) = (InputSummary::joint_fingerprint(&input.files), self.format()) {
+            self.added_in_8.uploaded_records.insert(id, records);
+        }
         job.dataset = self.same_as(&input);
         if job.dataset.is_none() && keeps_input {
             input.is_kept = true;

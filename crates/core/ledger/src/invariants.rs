@@ -28,6 +28,7 @@ impl Ledger {
         assert!(self.added.older_readers.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added_in_8.stated_sound.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added.input_versions.keys().all(|&id| self.owner(id).is_some()));
+        assert!(self.added_in_8.uploaded_records.keys().all(|&id| self.job(id).is_some()));
         assert!(self.added_in_7.given_sizes.keys().all(|id| self.running.contains(id)));
         assert!(self.backup.is_some() || self.added.held.is_empty());
         assert!(

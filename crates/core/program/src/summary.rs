@@ -48,6 +48,12 @@ impl InputSummary {
         self.records > 0 && self.fingerprints.is_empty()
     }
 
+    /// The fingerprint of all these files' records together, if there are any, and each file has its own.
+    pub fn joint_fingerprint(files: &[Self]) -> Option<Fingerprint> {
+        let all = files.iter().flat_map(|file| &file.fingerprints).copied().reduce(Fingerprint::plus);
+        all.filter(|_| !files.iter().any(Self::lacks_fingerprints))
+    }
+
     /// Adds what was read in another slice or share of the same file.
     pub fn add(&mut self, other: &Self) {
         match (self.lacks_fingerprints() || other.lacks_fingerprints(), self.fingerprints.first_mut()) {

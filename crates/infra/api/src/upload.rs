@@ -2,7 +2,7 @@
 
 use assay_commitment::{Hash, NodeId, PieceRef, Signed};
 use assay_dataflow::{ContentSum, DatasetName, JobId, Pipeline};
-use assay_program::{InputSummary, ProgramFile};
+use assay_program::{Fingerprint, InputSummary, ProgramFile};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -117,6 +117,10 @@ pub struct KeyUse {
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub submitted_input: Option<Hash>,
+    /// The sum of the fingerprints of the files that were uploaded for the job, if the grid has them.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub uploaded_records: Option<Fingerprint>,
 }
 
 /// Refuses stored `input` that release 0.5.0 or earlier may have read, unless it `is_stated` to be sound, and the grid's `format` can

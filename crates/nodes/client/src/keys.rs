@@ -1,7 +1,8 @@
 //! What an idempotency key has made.
 //!
-//! A key finds its job only for the same request: the grid compares a hash of its options, sizes and URLs, and the client the parts that
-//! local files give.
+//! A key finds its job only for the same request: the grid compares a hash of its options, sizes and URLs, and the client what
+//! local files hold. For a k-mer job that is their fingerprints, since two uploads of the same reads may be grouped into different parts.
+//! A user's pipeline may depend on the order of its records, and a job from before format 8 has no fingerprints, so those go by their parts.
 
 use assay_api::KeyUse;
 use assay_dataflow::JobId;
@@ -22,6 +23,17 @@ impl Client {
     /// What the caller's key has made.
     pub(crate) async fn key_use(&self, key: &str) -> Result<Option<KeyUse>, Error> {
         self.get(&format!("/v1/uploads?key={}", utf8_percent_encode(key, NON_ALPHANUMERIC))).await
+    }
+
+    /// Whether the key's `job` has had the records of these files uploaded, in whatever order.
+    pub(crate) async fn has_same_records(
+        &self,
+        key: &str,
+        job: JobId,
+        files: &[InputSummary],
+    ) -> Result<bool, Error> {
+        let uploaded = self.key_use(key).await?.filter(|it| it.id == job).and_then(|it| it.uploaded_records);
+        Ok(uploaded.is_some() && uploaded == InputSummary::joint_fingerprint(files))
     }
 
     /// Adds the id of the key's job to a refusal that lacks it.

@@ -346,9 +346,11 @@ impl Client {
                 }
             };
             let (names, inputs) = Cutter::start(program, files, cutting, *options, progress).names().await?;
-            if PieceTable(request.arrange(names.into_iter().map(|name| (name, name.bytes))).0).root().0
-                != submitted
-            {
+            let (parts, _) = request.arrange(names.into_iter().map(|name| (name, name.bytes)));
+            let is_order_free = upload.draft.program.name == assay_tidewater::NAME;
+            let is_same = PieceTable(parts).root().0 == submitted
+                || is_order_free && self.has_same_records(key, upload.id, &inputs).await?;
+            if !is_same {
                 return Err(OtherInput { key: key.clone(), job: upload.id }.into());
             }
             return Ok(read.clone().with(files, &inputs));

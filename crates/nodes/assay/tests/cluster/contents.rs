@@ -159,6 +159,13 @@ fn no_bug_between_parsing_and_sending_gets_a_job_acknowledged() {
     let job = submit(&cluster, &request, NO_BUG).unwrap();
     assert_eq!(intake::parts_tallied(&cluster), tallied, "the saved parts' sums were kept");
     reads.expect_result(&cluster, job);
+
+    // Other parts of the same reads find the same job, and other reads of the same size do not.
+    assert_eq!(submit(&cluster, &request, |bins| bins[0].reverse()).unwrap(), job);
+    let text = fs::read_to_string(&reads.file).unwrap();
+    fs::write(&reads.file, text.replacen("ACGT", "TGCA", 1)).unwrap();
+    let refusal = submit(&cluster, &self::request(&reads, "same"), NO_BUG).unwrap_err();
+    assert!(refusal.to_string().contains("from other input"), "{refusal:#}");
 }
 
 #[test]
@@ -180,6 +187,7 @@ fn no_such_bug_lets_a_source_finish() {
     let close = || block_on(client.close_sources(job, None, false, false));
     assert!(close().unwrap_err().to_string().contains("not every source has finished"));
     add(NO_BUG).unwrap();
+    add(|bins| bins[0].reverse()).expect("it has the same reads, in other parts");
     close().unwrap();
     reads.expect_result(&cluster, job);
 }

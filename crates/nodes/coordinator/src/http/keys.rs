@@ -29,5 +29,6 @@ fn describe(Submitter { ledger, name, .. }: &Submitter, key: &str) -> Option<Key
         read_as_today: !is_unvouched(ledger, id),
         input_version: ledger.input_version(id),
         submitted_input: job.map(|job| job.input.hash),
+        uploaded_records: ledger.uploaded_records(id),
     })
 }
