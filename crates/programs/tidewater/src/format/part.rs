@@ -106,6 +106,11 @@ impl ReadChunk {
         sequences(&self.packed, &self.lengths, self.is_continued)
     }
 
+    /// The [sum](super::sequence_sum) over those sequences.
+    pub fn content_sum(&self) -> assay_dataflow::ContentSum {
+        super::sequence_sum::sum_of(&self.packed, &self.lengths, self.is_continued)
+    }
+
     fn read_sequences(&mut self, part: &mut impl BufRead, length_min: u32) -> Result<(), Fault> {
         self.lengths.clear();
         let mut bases = 0u64;

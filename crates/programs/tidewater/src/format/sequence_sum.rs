@@ -9,41 +9,78 @@
 use assay_dataflow::ContentSum;
 use twox_hash::XxHash3_128;
 
-use super::part::{CHUNK_BASES, Sequence};
-use crate::kmer::dna::reverse_complement;
+use super::part::CHUNK_BASES;
+use crate::{cpu, kmer::dna::reverse_complement};
 
 const WORD_BASES: usize = 32;
+const CHUNK_WORDS: usize = CHUNK_BASES / WORD_BASES;
 
-/// The sum over these sequences, each of 1 to [`CHUNK_BASES`] bases.
-pub fn sum_of<'a>(sequences: impl Iterator<Item = Sequence<'a>>) -> ContentSum {
-    let mut words = [[0; 8]; 1 + CHUNK_BASES / WORD_BASES];
-    let mut sum = ContentSum::default();
-    for sequence in sequences {
-        let count = sequence.length.div_ceil(WORD_BASES);
-        let forward = |index| forward_word(sequence, index * WORD_BASES);
-        let reverse = |index| reverse_word(sequence, index * WORD_BASES);
-        let is_flipped = !sequence.is_continued && (0..count).map(reverse).lt((0..count).map(forward));
-        words[0] = ((sequence.length as u64) << 1 | u64::from(sequence.is_continued)).to_le_bytes();
-        for (index, word) in words[1..=count].iter_mut().enumerate() {
-            *word = if is_flipped { reverse(index) } else { forward(index) }.to_le_bytes();
+/// The sum over a chunk's sequences, which are `packed` end to end. `is_continued` is about the first.
+pub fn sum_of(packed: &[u8], lengths: &[usize], mut is_continued: bool) -> ContentSum {
+    cpu::fastest(
+        #[inline(always)]
+        || {
+            let mut words = [0; 2 * CHUNK_WORDS + 1];
+            let strands = Strands::of(&packed[..lengths.iter().sum::<usize>().div_ceil(4)], &mut words);
+            let mut text = [[0; 8]; 1 + CHUNK_WORDS];
+            let (mut sum, mut start) = (ContentSum::default(), 0);
+            for &length in lengths {
+                let from = if is_continued { start } else { strands.lesser(start, length) };
+                let count = length.div_ceil(WORD_BASES);
+                text[0] = ((length as u64) << 1 | u64::from(is_continued)).to_le_bytes();
+                for (index, word) in text[1..count].iter_mut().enumerate() {
+                    *word = strands.word(from + index * WORD_BASES, WORD_BASES).to_le_bytes();
+                }
+                let last = (count - 1) * WORD_BASES;
+                text[count] = strands.word(from + last, length - last).to_le_bytes();
+                sum += ContentSum(XxHash3_128::oneshot(text[..=count].as_flattened()));
+                (start, is_continued) = (start + length, false);
+            }
+            sum
+        },
+    )
+}
+
+/// A chunk's bases, and then their reverse complement. Reversing them all at once is vectorized, and leaves no branch on a strand.
+struct Strands<'a> {
+    words: &'a [u64; 2 * CHUNK_WORDS + 1],
+    bases: usize,
+}
+
+impl<'a> Strands<'a> {
+    #[inline(always)]
+    fn of(packed: &[u8], words: &'a mut [u64; 2 * CHUNK_WORDS + 1]) -> Self {
+        let count = packed.len().div_ceil(8);
+        let (forward, reverse) = words.split_at_mut(count);
+        bytemuck::cast_slice_mut(forward)[..packed.len()].copy_from_slice(packed);
+        for (word, mirrored) in forward.iter_mut().rev().zip(reverse) {
+            *word = u64::from_le(*word);
+            *mirrored = reverse_complement(*word, WORD_BASES as u32);
         }
-        sum += ContentSum(XxHash3_128::oneshot(words[..=count].as_flattened()));
+        Self { words, bases: 2 * count * WORD_BASES }
     }
-    sum
-}
 
-/// Up to 32 bases from the place `at` on, and then zeros.
-#[inline(always)]
-fn forward_word(sequence: Sequence, at: usize) -> u64 {
-    let bases = WORD_BASES.min(sequence.length - at);
-    sequence.word(at) & u64::MAX >> (64 - 2 * bases)
-}
+    /// From 1 to 32 bases, and then zeros.
+    #[inline(always)]
+    fn word(&self, at: usize, bases: usize) -> u64 {
+        let pair =
+            u128::from(self.words[at / WORD_BASES]) | u128::from(self.words[at / WORD_BASES + 1]) << 64;
+        (pair >> (at % WORD_BASES * 2)) as u64 & u64::MAX >> (64 - 2 * bases)
+    }
 
-/// The same of the other strand.
-#[inline(always)]
-fn reverse_word(sequence: Sequence, at: usize) -> u64 {
-    let bases = WORD_BASES.min(sequence.length - at);
-    reverse_complement(sequence.word(sequence.length - at - bases), bases as u32)
+    /// Where that strand of a sequence begins which has the lesser words.
+    #[inline(always)]
+    fn lesser(&self, start: usize, length: usize) -> usize {
+        let mirrored = self.bases - start - length;
+        for at in (0..length).step_by(WORD_BASES) {
+            let bases = WORD_BASES.min(length - at);
+            let (forward, reverse) = (self.word(start + at, bases), self.word(mirrored + at, bases));
+            if forward != reverse {
+                return std::hint::select_unpredictable(forward < reverse, start, mirrored);
+            }
+        }
+        start
+    }
 }
 
 #[cfg(test)]
@@ -52,12 +89,18 @@ mod tests {
 
     use super::*;
 
-    /// The sum of one sequence, with other bases on both sides of it.
-    fn sum(bases: &[u8], start: usize, is_continued: bool) -> ContentSum {
-        let padded = [&vec![2; start][..], bases, &[start as u8 & 3; 40]].concat();
-        let packed =
-            Vec::from_iter(padded.chunks(4).map(|four| four.iter().rfold(0, |all, base| all << 2 | base)));
-        sum_of([Sequence { packed: &packed, start, length: bases.len(), is_continued }].into_iter())
+    fn sum(bases: &[u8], is_continued: bool) -> ContentSum {
+        sum_of_all(&[bases], is_continued)
+    }
+
+    /// The last byte is filled up with other bases.
+    fn sum_of_all(sequences: &[&[u8]], is_continued: bool) -> ContentSum {
+        let pack = |four: &[u8]| four.iter().rfold(0b10_01_11, |all: u8, base| all << 2 | base);
+        let packed = Vec::from_iter(sequences.concat().chunks(4).map(pack));
+        let lengths = Vec::from_iter(sequences.iter().map(|it| it.len()));
+        let sums = cpu::at_every_level(|| sum_of(&packed, &lengths, is_continued));
+        assert!(sums.iter().all(|&sum| sum == sums[0]));
+        sums[0]
     }
 
     fn flipped(bases: &[u8]) -> Vec<u8> {
@@ -72,27 +115,27 @@ mod tests {
 
     proptest! {
         #[test]
-        fn neither_the_strand_nor_the_place_of_a_sequence_counts(bases in sequences(), start in 0..9usize) {
-            prop_assert_eq!(sum(&bases, 0, false), sum(&flipped(&bases), start, false));
-            prop_assert_eq!(sum(&bases, 0, true), sum(&bases, start, true));
+        fn neither_the_strand_nor_the_place_of_a_sequence_counts(first in sequences(), second in sequences(), is_continued: bool) {
+            let apart = sum(&first, is_continued) + sum(&second, false);
+            prop_assert_eq!(apart, sum_of_all(&[&first, &flipped(&second)], is_continued));
         }
 
         #[test]
         fn every_change_that_could_change_a_count_changes_the_sum(bases in sequences(), at: Index, is_continued: bool) {
-            let honest = sum(&bases, 0, is_continued);
+            let honest = sum(&bases, is_continued);
             let mut wrong = bases.clone();
             wrong[at.index(bases.len())] ^= 1;
-            prop_assert_ne!(honest, sum(&wrong, 0, is_continued));
-            prop_assert_ne!(honest, sum(&[&bases[..], &[0]].concat(), 0, is_continued));
-            prop_assert_ne!(honest, sum(&bases, 0, !is_continued));
-            prop_assert!(bases == flipped(&bases) || sum(&bases, 0, true) != sum(&flipped(&bases), 0, true));
+            prop_assert_ne!(honest, sum(&wrong, is_continued));
+            prop_assert_ne!(honest, sum(&[&bases[..], &[0]].concat(), is_continued));
+            prop_assert_ne!(honest, sum(&bases, !is_continued));
+            prop_assert!(bases == flipped(&bases) || sum(&bases, true) != sum(&flipped(&bases), true));
         }
     }
 
     #[test]
     fn the_hash_is_that_of_every_release() {
         let bases = Vec::from_iter((0..CHUNK_BASES).map(|at| (at * at / 7 % 4) as u8));
-        let sums = sum(&bases, 0, false) + sum(&bases[..150], 0, false) + sum(&bases[..31], 0, true);
+        let sums = sum(&bases, false) + sum(&bases[..150], false) + sum(&bases[..31], true);
         assert_eq!(format!("{:032x}", sums.0), "9777d4d3678c0737abbacdb8821d8c86");
     }
 }

@@ -40,7 +40,6 @@ use crate::{
         digest::Digest,
         frame::at_end,
         malformed, require,
-        sequence_sum::sum_of,
         shard::ShardHeader,
         spectrum::Spectrum,
         super_kmers,
@@ -82,7 +81,7 @@ impl Seal for KmerJob {
             part,
             |chunk| {
                 bases += chunk.lengths.iter().sum::<usize>() as u64;
-                sum += sum_of(chunk.sequences());
+                sum += chunk.content_sum();
                 require(bases <= PART_BASES_MAX, "the part unpacks to over 128 MiB")
             },
             #[inline(always)]

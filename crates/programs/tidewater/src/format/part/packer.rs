@@ -5,7 +5,7 @@ use std::io;
 use assay_dataflow::ContentSum;
 use assay_program::PartWriter;
 
-use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES, put_lengths, sequences};
+use super::{CHUNK_BASES, ChunkLabel, LABELLED, REPEATED_BASES, put_lengths};
 use crate::{PackedFor, Packing, cpu, format::sequence_sum::sum_of, params::K_MIN};
 
 const CHUNK_BASES_MIN: usize = 128;
@@ -158,7 +158,7 @@ impl<'a, 'p> Packer<'a, 'p> {
             if !rest.is_empty() {
                 part.push(pack(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(b'A'))));
             }
-            self.sum += sum_of(sequences(&part[start..], &self.lengths, self.is_continued));
+            self.sum += sum_of(&part[start..], &self.lengths, self.is_continued);
             self.lengths.clear();
         })
     }
