@@ -29,7 +29,9 @@ const MEMORY_BYTES: usize = 16 << 20;
 /// honest task must pass its seal.
 pub const PART: FuzzTarget = FuzzTarget {
     name: "kmer-part",
-    seeds: || seeds(|job| job.part.clone()),
+    seeds: || {
+        [seeds(|job| job.part.clone()), seeds(|job| [job.part.clone(), coded_part(6)].concat())].concat()
+    },
     run: |input| {
         let (job, part) = SmallJob::choose(input);
         let (implied, output) = (job.tally_part(part), job.run(MAPPER, part));
@@ -46,6 +48,30 @@ pub const PART: FuzzTarget = FuzzTarget {
         true
     },
 };
+
+/// The decoder of parts by itself, which is a hundred times as fast as a whole job. No part may unpack beyond its bounds.
+pub const CODED_PART: FuzzTarget = FuzzTarget {
+    name: "kmer-coded-part",
+    seeds: || [3, 10, 60].map(coded_part).into(),
+    run: |part| unless_rejected(lab::unpack(part)).is_some(),
+};
+
+/// A user's reads, in groups. The parts that they are coded into must hold just those reads.
+pub const PART_CODER: FuzzTarget = FuzzTarget {
+    name: "kmer-part-coder",
+    seeds: || [3, 10, 60].map(recipe).into(),
+    run: |recipe| !lab::code_and_check(&recipe[..recipe.len().min(1024)]).is_empty(),
+};
+
+/// Describes so many sequences, in one part.
+fn recipe(sequences: u32) -> Vec<u8> {
+    let record = |number: u32| *Hash::of(&number.to_le_bytes()).0.first_chunk::<8>().unwrap();
+    [20].into_iter().chain((0..sequences).flat_map(record)).collect()
+}
+
+fn coded_part(sequences: u32) -> Vec<u8> {
+    lab::code_and_check(&recipe(sequences)).concat()
+}
 
 /// A mapper's piece. No piece may make an honest reducer's table look malformed, and only the honest piece may pass a
 /// spot check.

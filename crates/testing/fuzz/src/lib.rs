@@ -42,6 +42,8 @@ pub struct FuzzTarget {
 pub const TARGETS: &[FuzzTarget] = &[
     input::FILES,
     kmers::PART,
+    kmers::CODED_PART,
+    kmers::PART_CODER,
     kmers::PIECE,
     kmers::TABLE,
     kmers::SHARD,

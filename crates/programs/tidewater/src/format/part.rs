@@ -4,24 +4,29 @@
 //! of its sequences, run-length coded and ended by a zero, and then their bases with no gaps. A sequence that outgrows a
 //! chunk goes on in another, 30 bases back. A reader skips all but `k - 1` of those, and so meets each k-mer once.
 //!
+//! A chunk with no lengths is [coded](coded): it holds overlapping sequences in fewer bytes. The two kinds may be mixed.
+//!
 //! Chunks that are [packed for one k](PackedFor::OneK) lack the zero and the label, and go back `k - 1` bases.
 
+mod clusters;
+mod coded;
 mod group_coder;
 mod packer;
 mod sequence;
 
 use std::io::BufRead;
 
+use assay_commitment::Piece;
 use assay_program::Fault;
 
 pub use self::group_coder::{Anchor, GroupCoder};
-use self::sequence::BaseWriter;
+use self::{coded::CodedReader, sequence::BaseWriter};
 pub use self::{
     packer::{LetterCounts, Packer},
     sequence::Sequence,
 };
 use super::{
-    frame::{END, get_bytes, get_varint, put_varint},
+    frame::{END, at_end, get_bytes, get_varint, put_varint},
     malformed, require,
 };
 use crate::{
@@ -31,8 +36,8 @@ use crate::{
 
 /// The scan works on a chunk at a time, in the fastest cache. Overlaps cost a long sequence under 1%.
 pub const CHUNK_BASES: usize = 4096;
-/// No part unpacks to more bases than this for each of its bytes.
-#[allow(dead_code, reason = "the coder is about to enforce it")]
+/// No chunk, and so no part, unpacks to more bases than this for each of its bytes. That bounds the work that a byte can
+/// cause. A diverse sample has about 10, and one of a few genomes 22.
 pub const BASES_PER_BYTE_MAX: usize = 64;
 /// How far back a sequence goes on.
 const REPEATED_BASES: usize = K_MAX as usize - 1;
@@ -57,6 +62,26 @@ impl ChunkLabel {
     }
 }
 
+enum ChunkKind {
+    Plain { bytes: usize },
+    Coded,
+}
+
+/// What a part would take at four bases a byte, or what it does take if that is more. It believes the chunks' headers,
+/// which reading the part will check.
+pub fn unpacked_bytes(part: &Piece, packing: Packing) -> Result<u64, Fault> {
+    let (mut reader, mut chunk, mut unpacked) = (part.reader(), ReadChunk::default(), 0);
+    while packing.may_be_grouped && !at_end(&mut reader)? {
+        let (bases, bytes) = match chunk.read_header(&mut reader, packing)? {
+            ChunkKind::Plain { bytes } => (4 * bytes, bytes),
+            ChunkKind::Coded => CodedReader::read_sizes(&mut reader)?,
+        };
+        get_bytes(&mut reader, bytes, &mut chunk.packed)?;
+        unpacked += bases as u64;
+    }
+    Ok(part.name().bytes.max(unpacked / 4))
+}
+
 /// Writes the lengths of a plain chunk's sequences.
 fn put_lengths(part: &mut Vec<u8>, lengths: &[usize]) {
     for run in lengths.chunk_by(usize::eq) {
@@ -75,30 +100,30 @@ pub struct ReadChunk {
     pub packed: Vec<u8>,
     /// Whether the first sequence begins with [`REPEATED_BASES`] that another has too.
     is_continued: bool,
-    narrowed: BaseWriter,
+    coded: CodedReader,
+    /// Where bases are put together.
+    joined: BaseWriter,
 }
 
 impl ReadChunk {
     /// Reads the next [`sequences`](Self::sequences) as the part holds them, for every k. Returns false at the part's end.
     /// A chunk that a job of this `packing` could miscount is rejected.
     pub fn read_whole(&mut self, part: &mut impl BufRead, packing: Packing) -> Result<bool, Fault> {
-        let ahead @ &[first, ..] = part.fill_buf()? else { return Ok(false) };
+        if self.coded.has_more() {
+            return self.read_coded().map(|()| true);
+        }
+        let ahead @ &[_, ..] = part.fill_buf()? else { return Ok(false) };
         // The next chunk then comes from main memory while this one is scanned.
         for line in (CHUNK_BASES / 4..CHUNK_BASES / 2).step_by(64) {
             cpu::prefetch(ahead.as_ptr().wrapping_add(line));
         }
-        let (label, length_min) = if first == LABELLED {
-            get_bytes(part, 2, &mut self.packed)?;
-            (ChunkLabel::decode(self.packed[1]), K_MIN)
-        } else if let PackedFor::OneK(k) = packing.packed_for {
-            (ChunkLabel { min_quality: packing.min_quality, is_continued: false }, k)
-        } else {
-            return Err(malformed("the input is not packed reads for every k"));
-        };
-        self.read_sequences(part, length_min)?;
-        require(label.min_quality == packing.min_quality, "the reads were packed with another min-quality")?;
-        require(!label.is_continued || self.lengths[0] >= REPEATED_BASES, NOT_READS)?;
-        self.is_continued = label.is_continued;
+        match self.read_header(part, packing)? {
+            ChunkKind::Plain { bytes } => get_bytes(part, bytes, &mut self.packed)?,
+            ChunkKind::Coded => {
+                self.coded.open(part)?;
+                self.read_coded()?;
+            }
+        }
         Ok(true)
     }
 
@@ -111,7 +136,38 @@ impl ReadChunk {
         super::sequence_sum::sum_of(&self.packed, &self.lengths, self.is_continued)
     }
 
-    fn read_sequences(&mut self, part: &mut impl BufRead, length_min: u32) -> Result<(), Fault> {
+    /// Reads a chunk's label and lengths.
+    fn read_header(&mut self, part: &mut impl BufRead, packing: Packing) -> Result<ChunkKind, Fault> {
+        let (label, length_min) = if part.fill_buf()?.first() == Some(&LABELLED) {
+            get_bytes(part, 2, &mut self.packed)?;
+            (ChunkLabel::decode(self.packed[1]), K_MIN)
+        } else if let PackedFor::OneK(k) = packing.packed_for {
+            (ChunkLabel { min_quality: packing.min_quality, is_continued: false }, k)
+        } else {
+            return Err(malformed("the input is not packed reads for every k"));
+        };
+        let bases = self.read_lengths(part, length_min)?;
+        require(bases > 0 || (packing.may_be_grouped && !label.is_continued), NOT_READS)?;
+        require(label.min_quality == packing.min_quality, "the reads were packed with another min-quality")?;
+        require(!label.is_continued || self.lengths[0] >= REPEATED_BASES, NOT_READS)?;
+        self.is_continued = label.is_continued;
+        Ok(if bases == 0 { ChunkKind::Coded } else { ChunkKind::Plain { bytes: bases.div_ceil(4) } })
+    }
+
+    fn read_coded(&mut self) -> Result<(), Fault> {
+        self.lengths.clear();
+        self.joined.clear();
+        cpu::fastest(
+            #[inline(always)]
+            || self.coded.read(&mut self.lengths, &mut self.joined),
+        )?;
+        self.packed.clear();
+        self.packed.extend_from_slice(self.joined.packed());
+        Ok(())
+    }
+
+    /// Returns their sum.
+    fn read_lengths(&mut self, part: &mut impl BufRead, length_min: u32) -> Result<usize, Fault> {
         self.lengths.clear();
         let mut bases = 0u64;
         while let times @ 1.. = get_varint(part)? {
@@ -120,8 +176,7 @@ impl ReadChunk {
             require(length >= length_min.into() && bases <= CHUNK_BASES as u64, NOT_READS)?;
             self.lengths.extend(std::iter::repeat_n(length as usize, times as usize));
         }
-        require(bases > 0, NOT_READS)?;
-        get_bytes(part, bases.div_ceil(4) as usize, &mut self.packed)
+        Ok(bases as usize)
     }
 
     /// Leaves out the k-mers that a continuation repeats, and then every sequence that is shorter than `k`. Returns whether
@@ -133,13 +188,13 @@ impl ReadChunk {
             return true;
         }
         self.lengths[0] -= skipped;
-        self.narrowed.clear();
+        self.joined.clear();
         for sequence in sequences(&self.packed, &self.lengths, false).filter(|it| has_kmer(it.length)) {
-            self.narrowed.append(Sequence { start: sequence.start + skipped, ..sequence });
+            self.joined.append(Sequence { start: sequence.start + skipped, ..sequence });
         }
         self.lengths.retain(|&length| has_kmer(length));
         self.packed.clear();
-        self.packed.extend_from_slice(self.narrowed.packed());
+        self.packed.extend_from_slice(self.joined.packed());
         !self.lengths.is_empty()
     }
 }

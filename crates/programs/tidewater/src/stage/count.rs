@@ -7,10 +7,13 @@
 use assay_commitment::Piece;
 use assay_program::{Fault, Sink, Workspace};
 
-use super::{bins::Bins, bytes};
+use super::bins::Bins;
 use crate::{
     cpu,
-    format::{part::ReadChunk, super_kmers::SuperKmerWriter},
+    format::{
+        part::{ReadChunk, unpacked_bytes},
+        super_kmers::SuperKmerWriter,
+    },
     job::{KmerJob, reducer_of},
     kmer::{BUCKETS, Scanner, SuperKmer},
     sorter::Sorter,
@@ -27,8 +30,9 @@ pub fn run(
     output: &mut dyn Sink,
     workspace: &Workspace,
 ) -> Result<(), Fault> {
-    let super_kmers = bytes(parts) / PART_BYTES_PER_SUPER_KMER;
-    let binned_bytes = bytes(parts) * BINNED_PER_PART_BYTE;
+    let plain_bytes = parts.iter().map(|part| unpacked_bytes(part, job.packing)).sum::<Result<u64, _>>()?;
+    let super_kmers = plain_bytes / PART_BYTES_PER_SUPER_KMER;
+    let binned_bytes = plain_bytes * BINNED_PER_PART_BYTE;
     let mut sorter = Sorter::new(workspace.memory_bytes / 8, &workspace.scratch);
     let (mut writer, mut writer_end) = (SuperKmerWriter::new(job.geometry, 0, 0), 0);
     let mut unwritten = 0..BUCKETS;

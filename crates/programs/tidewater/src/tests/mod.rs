@@ -1,6 +1,7 @@
 //! One harness for every test of the whole job: a grid in memory, with a notary's view of each sealed task.
 
 mod attacks;
+mod coded;
 mod forms;
 mod hostile;
 mod hostile_numbers;

@@ -1,7 +1,11 @@
 //! Sequences at two bits a base, which may begin anywhere in a byte.
 
+use std::ops::Range;
+
 /// The bases in a `u64`.
 pub(super) const WORD_BASES: usize = 32;
+/// The low bit of every base in a word.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
 
 /// A stretch of bases as a part holds it.
 #[derive(Clone, Copy)]
@@ -15,7 +19,12 @@ pub struct Sequence<'a> {
     pub is_continued: bool,
 }
 
-impl Sequence<'_> {
+impl<'a> Sequence<'a> {
+    #[inline(always)]
+    pub(super) fn of(words: &'a [[u8; 8]], bases: Range<usize>) -> Self {
+        Self { packed: words.as_flattened(), start: bases.start, length: bases.len(), is_continued: false }
+    }
+
     /// The 32 bases from its base `at` on. Those past its end are arbitrary.
     #[inline(always)]
     pub fn word(&self, at: usize) -> u64 {
@@ -38,6 +47,25 @@ fn last_bytes(packed: &[u8], at: usize) -> u128 {
     }
 }
 
+/// A word of one base.
+#[inline(always)]
+pub(super) fn repeated(base: u64) -> u64 {
+    base * LOW_BITS
+}
+
+/// The low bit of each base in which two words differ, given their XOR.
+#[inline(always)]
+pub(super) fn differences(changes: u64) -> u64 {
+    (changes | changes >> 1) & LOW_BITS
+}
+
+/// The low bit of each base of the word with this index whose place is in the range.
+#[inline(always)]
+pub(super) fn bases_within(index: usize, places: &Range<usize>) -> u64 {
+    let from = |place: usize| LOW_BITS.unbounded_shl(2 * place.saturating_sub(index * WORD_BASES) as u32);
+    from(places.start) & !from(places.end)
+}
+
 /// Joins bases end to end.
 #[derive(Default)]
 pub(super) struct BaseWriter {
@@ -53,6 +81,26 @@ impl BaseWriter {
 
     pub fn packed(&self) -> &[u8] {
         &self.words.as_flattened()[..self.bases.div_ceil(4)]
+    }
+
+    #[inline(always)]
+    pub fn words(&self) -> &[[u8; 8]] {
+        &self.words
+    }
+
+    /// Goes on at this place of the next word. Returns that word's index.
+    #[inline(always)]
+    pub fn start_word(&mut self, at: usize) -> usize {
+        let index = self.bases.div_ceil(WORD_BASES);
+        self.words.get_mut(index).into_iter().for_each(|word| *word = [0; 8]);
+        self.bases = index * WORD_BASES + at;
+        index
+    }
+
+    /// Changes a base by XOR.
+    #[inline(always)]
+    pub fn change(&mut self, at: usize, change: u64) {
+        self.words.as_flattened_mut()[at / 4] ^= (change as u8) << (at % 4 * 2);
     }
 
     pub fn clear(&mut self) {

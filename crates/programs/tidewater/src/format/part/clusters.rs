@@ -1,0 +1,281 @@
+//! Sorts a group's sequences into *clusters* that come from one place of one genome, and finds each cluster's consensus.
+//!
+//! All sequences are turned to the anchor's strand, and laid so that their anchors coincide. An anchor is short, so in a
+//! large sample a group comes from thousands of places. They are told apart by their *flanks*, the few bases on either side
+//! of the anchor. A sequence need match only one of them, so an error in the other does no harm.
+//!
+//! Sequences are taken from left to right. Each joins the nearest of the clusters that have one of its flanks, and votes
+//! on the consensus, or it starts a cluster. One that stays alone may then be clipped to fit a cluster that it nearly joined.
+//! These choices change the size of a chunk, and never what it unpacks to.
+
+mod consensus;
+mod flanks;
+
+use std::{io, ops::Range};
+
+use self::{consensus::Consensuses, flanks::Flanks};
+use super::{
+    Anchor, Sequence,
+    coded::{Placed, SEQUENCE_BASES_MAX},
+    sequence::{BaseWriter, WORD_BASES, differences, repeated},
+};
+use crate::kmer::dna::reverse_complement;
+
+/// The place at which every anchor starts.
+const ANCHOR_PLACE: usize = SEQUENCE_BASES_MAX + 1;
+/// Clusters are numbered in 16 bits.
+const MEMBERS_MAX: usize = u16::MAX as usize;
+/// If every member were a cluster, their consensuses would have no more words than this, at 24 bytes with their votes.
+const CONSENSUS_WORDS_MAX: usize = 1 << 20;
+/// A run of one base at an end is clipped if it is this long. Two-colour sequencers read `G` once the signal is gone.
+const RUN_BASES_MIN: usize = 16;
+/// A sequence joins a cluster if it has no more mismatches than these, and one for each so many bases. It would save bits with
+/// three times as many, but another copy of a repeat does better in a cluster of its own.
+const MISMATCHES_FREE: usize = 4;
+const BASES_PER_MISMATCH: usize = 16;
+const NONE: u16 = u16::MAX;
+
+/// The sequences that share an anchor.
+#[derive(Default)]
+pub struct Group {
+    members: Vec<Member>,
+    bases: BaseWriter,
+    /// The most bases that a member has before its anchor's start, and from there on.
+    reach: [usize; 2],
+    /// The members' indices, each with its start above it.
+    order: Vec<u32>,
+    clusters: Vec<Cluster>,
+    consensuses: Consensuses,
+    flanks: Flanks,
+}
+
+#[derive(Clone)]
+struct Member {
+    /// Where in the group's bases it starts.
+    first_word: u32,
+    whole: Range<u16>,
+    /// What is compared with a consensus.
+    copied: Range<u16>,
+    /// The next of its cluster.
+    next: u16,
+}
+
+struct Cluster {
+    first: u16,
+    last: u16,
+    /// The places that the consensus covers.
+    span: Range<usize>,
+    /// For one that has a single member, the nearest cluster that had its flank but was too unlike it.
+    rival: u16,
+    has_adopted: bool,
+}
+
+/// The members of one cluster, leftmost first.
+pub struct Members<'a> {
+    group: &'a Group,
+    order: &'a [u32],
+}
+
+impl Group {
+    #[inline(always)]
+    pub fn push(&mut self, sequence: Sequence, anchor: Anchor) {
+        let length = sequence.length;
+        let before = if anchor.is_reversed { length - Anchor::BASES - anchor.at } else { anchor.at };
+        let start = ANCHOR_PLACE - before;
+        let first_word = self.bases.start_word(start % WORD_BASES);
+        self.bases.append_with(
+            length,
+            #[inline(always)]
+            |at| {
+                let count = (length - at).min(WORD_BASES);
+                let word = sequence.word(if anchor.is_reversed { length - at - count } else { at });
+                if anchor.is_reversed { reverse_complement(word, count as u32) } else { word }
+            },
+        );
+        let [mut head, mut tail] = end_runs(sequence);
+        if anchor.is_reversed {
+            (head, tail) = (tail, head);
+        }
+        let copied = start + head.min(before)..(start + length - tail).max(ANCHOR_PLACE + Anchor::BASES);
+        self.members.push(Member {
+            first_word: first_word as u32,
+            whole: start as u16..(start + length) as u16,
+            copied: copied.start as u16..copied.end as u16,
+            next: NONE,
+        });
+        self.reach = [self.reach[0].max(before), self.reach[1].max(length - before)];
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.members.len() == MEMBERS_MAX || self.members.len() * self.words().len() >= CONSENSUS_WORDS_MAX
+    }
+
+    /// The words that the members touch.
+    #[inline(always)]
+    fn words(&self) -> Range<usize> {
+        (ANCHOR_PLACE - self.reach[0]) / WORD_BASES..(ANCHOR_PLACE + self.reach[1]).div_ceil(WORD_BASES)
+    }
+
+    /// Hands each cluster's consensus and members to `each`, and starts afresh.
+    #[inline(always)]
+    pub fn drain(&mut self, mut each: impl FnMut(&[[u8; 8]], Members) -> io::Result<()>) -> io::Result<()> {
+        // From here on, places count from the first word that a member touches.
+        let skipped = (self.words().start * WORD_BASES) as u16;
+        for Member { whole, copied, .. } in &mut self.members {
+            [*whole, *copied] =
+                [&*whole, &*copied].map(|places| places.start - skipped..places.end - skipped);
+        }
+        let mut order = std::mem::take(&mut self.order);
+        order.clear();
+        order.extend((0..self.members.len()).map(|index| self.sort_key(index as u16)));
+        order.sort_unstable();
+        self.clusters.clear();
+        self.consensuses.restart(self.words().len());
+        self.flanks.restart(self.members.len());
+        for &key in &order {
+            self.assign(key as u16, ANCHOR_PLACE - usize::from(skipped));
+        }
+        for cluster in 0..self.clusters.len() {
+            self.try_to_adopt(cluster);
+        }
+        for (index, cluster) in self.clusters.iter().enumerate().filter(|(_, cluster)| cluster.first != NONE)
+        {
+            order.clear();
+            let mut member = cluster.first;
+            while member != NONE {
+                order.push(self.sort_key(member));
+                member = self.members[usize::from(member)].next;
+            }
+            if cluster.has_adopted {
+                order.sort_unstable();
+            }
+            each(self.consensuses.bases(index), Members { group: self, order: &order })?;
+        }
+        (self.order, self.reach) = (order, [0; 2]);
+        self.members.clear();
+        self.bases.clear();
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn sort_key(&self, member: u16) -> u32 {
+        u32::from(self.members[usize::from(member)].copied.start) << 16 | u32::from(member)
+    }
+
+    /// Puts a member into the nearest cluster, or into a new one.
+    #[inline(always)]
+    fn assign(&mut self, index: u16, anchor_place: usize) {
+        let member = placed(&self.members, &self.bases, index);
+        let keys = flanks::keys(&member, anchor_place);
+        let (mut nearest, mut saving_max, mut is_near) = (NONE, i32::MIN, false);
+        'search: for key in keys.into_iter().flatten() {
+            for cluster in self.flanks.clusters(key).filter({
+                let seen = nearest;
+                move |&cluster| cluster != seen
+            }) {
+                let overlap =
+                    member.copied.start..member.copied.end.min(self.clusters[usize::from(cluster)].span.end);
+                let mismatches = self.consensuses.mismatches(cluster.into(), &member, &overlap);
+                let saving = consensus::saving(overlap.len(), mismatches);
+                if saving > saving_max {
+                    (nearest, saving_max) = (cluster, saving);
+                    is_near = mismatches <= MISMATCHES_FREE + overlap.len() / BASES_PER_MISMATCH;
+                    if mismatches <= 1 {
+                        break 'search;
+                    }
+                }
+            }
+        }
+        let (copied, new) = (member.copied.clone(), self.clusters.len() as u16);
+        let cluster = if is_near { nearest } else { new };
+        if is_near {
+            self.consensuses.vote(cluster.into(), &member);
+            self.link(cluster.into(), index);
+            let span = &mut self.clusters[usize::from(cluster)].span;
+            span.end = span.end.max(copied.end);
+        } else {
+            self.consensuses.push(&member);
+            if let Some(nearest) = self.clusters.get_mut(usize::from(nearest))
+                && nearest.rival == NONE
+            {
+                nearest.rival = new;
+            }
+            self.clusters.push(Cluster {
+                first: index,
+                last: index,
+                span: copied,
+                rival: nearest,
+                has_adopted: false,
+            });
+        }
+        keys.into_iter().flatten().for_each(|key| self.flanks.insert(key, cluster));
+    }
+
+    #[inline(always)]
+    fn link(&mut self, cluster: usize, member: u16) {
+        let last = std::mem::replace(&mut self.clusters[cluster].last, member);
+        self.members[usize::from(last)].next = member;
+    }
+
+    /// Moves the only member of a cluster to its rival, if that saves bits. Such a member has an indel, an adapter or many errors.
+    #[inline(always)]
+    fn try_to_adopt(&mut self, cluster: usize) {
+        let Cluster { first: index, last, rival, .. } = self.clusters[cluster];
+        let rival = usize::from(rival);
+        let Some(other) = self.clusters.get(rival).filter(|other| index == last && other.first != NONE)
+        else {
+            return;
+        };
+        let member = placed(&self.members, &self.bases, index);
+        if let Some(copied) = self.consensuses.best_copy(rival, &member, &other.span) {
+            self.members[usize::from(index)].copied = copied.start as u16..copied.end as u16;
+            self.link(rival, index);
+            self.clusters[rival].has_adopted = true;
+            self.clusters[cluster].first = NONE;
+        }
+    }
+}
+
+impl<'a> Members<'a> {
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    /// Takes the next members, until they have so many bases or none is left.
+    #[inline(always)]
+    pub fn take(&mut self, bases: usize) -> impl ExactSizeIterator<Item = Placed<'a>> {
+        let (group, mut count, mut taken_bases) = (self.group, 0, 0);
+        while count < self.order.len() && taken_bases < bases {
+            taken_bases += group.members[usize::from(self.order[count] as u16)].whole.len();
+            count += 1;
+        }
+        let taken = self.order.split_off(..count).expect("there are so many");
+        taken.iter().map(
+            #[inline(always)]
+            |&key| placed(&group.members, &group.bases, key as u16),
+        )
+    }
+}
+
+#[inline(always)]
+fn placed<'a>(members: &[Member], bases: &'a BaseWriter, index: u16) -> Placed<'a> {
+    let Member { first_word, whole, copied, .. } = &members[usize::from(index)];
+    let [whole, copied] = [whole, copied].map(|places| usize::from(places.start)..usize::from(places.end));
+    let words = whole.end.div_ceil(WORD_BASES) - whole.start / WORD_BASES;
+    Placed { words: &bases.words()[*first_word as usize..][..words], whole, copied }
+}
+
+/// The lengths of the runs of one base with which a sequence starts and ends, or zero for one under [`RUN_BASES_MIN`].
+#[inline(always)]
+fn end_runs(sequence: Sequence) -> [usize; 2] {
+    let Some(last) = sequence.length.checked_sub(RUN_BASES_MIN) else { return [0; 2] };
+    let is_run = |at| {
+        let word = sequence.word(at);
+        differences(word ^ repeated(word & 3)).trailing_zeros() as usize >= 2 * RUN_BASES_MIN
+    };
+    let length = |windows| if windows == 0 { 0 } else { windows + RUN_BASES_MIN - 1 };
+    [
+        length((0..=last).take_while(|&at| is_run(at)).count()),
+        length((0..=last).rev().take_while(|&at| is_run(at)).count()),
+    ]
+}
