@@ -11,6 +11,7 @@
 mod clusters;
 mod coded;
 mod group_coder;
+mod lanes;
 mod packer;
 mod sequence;
 

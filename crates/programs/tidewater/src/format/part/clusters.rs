@@ -11,15 +11,16 @@
 mod consensus;
 mod flanks;
 
-use std::{io, ops::Range};
+use std::{array::from_fn, hint::select_unpredictable as select, io, ops::Range};
 
 use self::{consensus::Consensuses, flanks::Flanks};
 use super::{
     Anchor, Sequence,
     coded::{Placed, SEQUENCE_BASES_MAX},
-    sequence::{BaseWriter, WORD_BASES, differences, repeated},
+    lanes::{self, LANES, LANES_BASES},
+    sequence::{WORD_BASES, Word, repeated},
 };
-use crate::kmer::dna::reverse_complement;
+use crate::kmer::dna::mask;
 
 /// The place at which every anchor starts.
 const ANCHOR_PLACE: usize = SEQUENCE_BASES_MAX + 1;
@@ -33,13 +34,18 @@ const RUN_BASES_MIN: usize = 16;
 /// three times as many, but another copy of a repeat does better in a cluster of its own.
 const MISMATCHES_FREE: usize = 4;
 const BASES_PER_MISMATCH: usize = 16;
+/// Before and after the given bytes, so that lanes can be loaded from any sequence on either strand.
+const MARGIN: [u8; LANES_BASES / 4 + 1] = [0; _];
 const NONE: u16 = u16::MAX;
 
 /// The sequences that share an anchor.
 #[derive(Default)]
 pub struct Group {
     members: Vec<Member>,
-    bases: BaseWriter,
+    /// The members' bytes as they were given, after a margin.
+    given: Vec<u8>,
+    /// The members on the anchor's strand, each at its place in a word.
+    aligned: Vec<[Word; LANES]>,
     /// The most bases that a member has before its anchor's start, and from there on.
     reach: [usize; 2],
     /// The members' indices, each with its start above it.
@@ -51,8 +57,9 @@ pub struct Group {
 
 #[derive(Clone)]
 struct Member {
-    /// Where in the group's bases it starts.
-    first_word: u32,
+    /// Where it starts: at first among the given bases, and then among the aligned lanes.
+    at: u32,
+    is_reversed: bool,
     whole: Range<u16>,
     /// What is compared with a consensus.
     copied: Range<u16>,
@@ -79,28 +86,20 @@ pub struct Members<'a> {
 impl Group {
     #[inline(always)]
     pub fn push(&mut self, sequence: Sequence, anchor: Anchor) {
-        let length = sequence.length;
-        let before = if anchor.is_reversed { length - Anchor::BASES - anchor.at } else { anchor.at };
-        let start = ANCHOR_PLACE - before;
-        let first_word = self.bases.start_word(start % WORD_BASES);
-        self.bases.append_with(
-            length,
-            #[inline(always)]
-            |at| {
-                let count = (length - at).min(WORD_BASES);
-                let word = sequence.word(if anchor.is_reversed { length - at - count } else { at });
-                if anchor.is_reversed { reverse_complement(word, count as u32) } else { word }
-            },
-        );
-        let [mut head, mut tail] = end_runs(sequence);
-        if anchor.is_reversed {
-            (head, tail) = (tail, head);
+        let Sequence { packed, start, length, .. } = sequence;
+        if self.members.is_empty() {
+            self.given.clear();
+            self.given.extend_from_slice(&MARGIN);
         }
-        let copied = start + head.min(before)..(start + length - tail).max(ANCHOR_PLACE + Anchor::BASES);
+        let at = (4 * self.given.len() + start % 4) as u32;
+        self.given.extend_from_slice(&packed[start / 4..(start + length).div_ceil(4)]);
+        let before = if anchor.is_reversed { length - Anchor::BASES - anchor.at } else { anchor.at };
+        let whole = (ANCHOR_PLACE - before) as u16..(ANCHOR_PLACE - before + length) as u16;
         self.members.push(Member {
-            first_word: first_word as u32,
-            whole: start as u16..(start + length) as u16,
-            copied: copied.start as u16..copied.end as u16,
+            at,
+            is_reversed: anchor.is_reversed,
+            copied: whole.clone(),
+            whole,
             next: NONE,
         });
         self.reach = [self.reach[0].max(before), self.reach[1].max(length - before)];
@@ -118,22 +117,15 @@ impl Group {
 
     /// Hands each cluster's consensus and members to `each`, and starts afresh.
     #[inline(always)]
-    pub fn drain(&mut self, mut each: impl FnMut(&[[u8; 8]], Members) -> io::Result<()>) -> io::Result<()> {
-        // From here on, places count from the first word that a member touches.
-        let skipped = (self.words().start * WORD_BASES) as u16;
-        for Member { whole, copied, .. } in &mut self.members {
-            [*whole, *copied] =
-                [&*whole, &*copied].map(|places| places.start - skipped..places.end - skipped);
-        }
+    pub fn drain(&mut self, mut each: impl FnMut(&[Word], Members) -> io::Result<()>) -> io::Result<()> {
+        let anchor_place = self.align();
         let mut order = std::mem::take(&mut self.order);
-        order.clear();
-        order.extend((0..self.members.len()).map(|index| self.sort_key(index as u16)));
-        order.sort_unstable();
+        self.sort(&mut order, anchor_place);
         self.clusters.clear();
         self.consensuses.restart(self.words().len());
         self.flanks.restart(self.members.len());
         for &key in &order {
-            self.assign(key as u16, ANCHOR_PLACE - usize::from(skipped));
+            self.assign(key as u16, anchor_place);
         }
         for cluster in 0..self.clusters.len() {
             self.try_to_adopt(cluster);
@@ -153,8 +145,57 @@ impl Group {
         }
         (self.order, self.reach) = (order, [0; 2]);
         self.members.clear();
-        self.bases.clear();
         Ok(())
+    }
+
+    /// Turns and shifts the members' bases to their places, and clips the runs at their ends. From here on, places count from
+    /// the first word that a member touches. Returns the anchor's.
+    #[inline(always)]
+    fn align(&mut self) -> usize {
+        let skipped = self.words().start * WORD_BASES;
+        self.given.extend_from_slice(&MARGIN);
+        self.aligned.clear();
+        for member in &mut self.members {
+            let (start, length) = (usize::from(member.whole.start) - skipped, member.whole.len());
+            let (at, lead_in, first) = (member.at as usize, start % WORD_BASES, self.aligned.len());
+            for index in 0..(lead_in + length).div_ceil(LANES_BASES) {
+                let done = index * LANES_BASES;
+                let from = select(
+                    member.is_reversed,
+                    at + length + lead_in - done - LANES_BASES,
+                    at - lead_in + done,
+                );
+                let bases = lanes::load_unaligned(&self.given, from);
+                let (other, flip) = (lanes::reversed(bases), u64::from(member.is_reversed).wrapping_neg());
+                self.aligned.push(from_fn(|lane| (bases[lane] & !flip | other[lane] & flip).to_le_bytes()));
+            }
+            let [head, tail] =
+                end_runs(Sequence::of(self.aligned[first..].as_flattened(), lead_in..lead_in + length));
+            let anchor = ANCHOR_PLACE - skipped;
+            member.at = first as u32;
+            member.whole = start as u16..(start + length) as u16;
+            member.copied =
+                (start + head).min(anchor) as u16..(start + length - tail).max(anchor + Anchor::BASES) as u16;
+        }
+        ANCHOR_PLACE - skipped
+    }
+
+    /// Lists all members from left to right.
+    #[inline(always)]
+    fn sort(&mut self, order: &mut Vec<u32>, anchor_place: usize) {
+        order.clear();
+        order.extend((0..self.members.len()).map(|index| self.sort_key(index as u16)));
+        if self.members.len() < anchor_place / 4 {
+            return order.sort_unstable();
+        }
+        let ends = &mut [0u16; ANCHOR_PLACE + 2][..anchor_place + 2];
+        self.members.iter().for_each(|member| ends[usize::from(member.copied.start) + 1] += 1);
+        (1..ends.len()).for_each(|start| ends[start] += ends[start - 1]);
+        for (index, member) in self.members.iter().enumerate() {
+            let end = &mut ends[usize::from(member.copied.start)];
+            order[usize::from(*end)] = self.sort_key(index as u16);
+            *end += 1;
+        }
     }
 
     #[inline(always)]
@@ -165,17 +206,18 @@ impl Group {
     /// Puts a member into the nearest cluster, or into a new one.
     #[inline(always)]
     fn assign(&mut self, index: u16, anchor_place: usize) {
-        let member = placed(&self.members, &self.bases, index);
-        let keys = flanks::keys(&member, anchor_place);
+        let member = placed(&self.members, &self.aligned, index);
+        let keys = self.flanks.keys(&member, anchor_place);
         let (mut nearest, mut saving_max, mut is_near) = (NONE, i32::MIN, false);
-        'search: for key in keys.into_iter().flatten() {
-            for cluster in self.flanks.clusters(key).filter({
-                let seen = nearest;
-                move |&cluster| cluster != seen
-            }) {
+        'search: for key in keys {
+            let (seen, mut probes) = (nearest, 0);
+            while let Some(cluster) = self.flanks.next(key, &mut probes) {
+                if cluster == seen {
+                    continue;
+                }
                 let overlap =
                     member.copied.start..member.copied.end.min(self.clusters[usize::from(cluster)].span.end);
-                let mismatches = self.consensuses.mismatches(cluster.into(), &member, &overlap);
+                let mismatches = self.consensuses.mismatches(cluster.into(), &member);
                 let saving = consensus::saving(overlap.len(), mismatches);
                 if saving > saving_max {
                     (nearest, saving_max) = (cluster, saving);
@@ -208,7 +250,9 @@ impl Group {
                 has_adopted: false,
             });
         }
-        keys.into_iter().flatten().for_each(|key| self.flanks.insert(key, cluster));
+        for key in keys {
+            self.flanks.insert(key, cluster);
+        }
     }
 
     #[inline(always)]
@@ -226,7 +270,7 @@ impl Group {
         else {
             return;
         };
-        let member = placed(&self.members, &self.bases, index);
+        let member = placed(&self.members, &self.aligned, index);
         if let Some(copied) = self.consensuses.best_copy(rival, &member, &other.span) {
             self.members[usize::from(index)].copied = copied.start as u16..copied.end as u16;
             self.link(rival, index);
@@ -252,17 +296,18 @@ impl<'a> Members<'a> {
         let taken = self.order.split_off(..count).expect("there are so many");
         taken.iter().map(
             #[inline(always)]
-            |&key| placed(&group.members, &group.bases, key as u16),
+            |&key| placed(&group.members, &group.aligned, key as u16),
         )
     }
 }
 
 #[inline(always)]
-fn placed<'a>(members: &[Member], bases: &'a BaseWriter, index: u16) -> Placed<'a> {
-    let Member { first_word, whole, copied, .. } = &members[usize::from(index)];
-    let [whole, copied] = [whole, copied].map(|places| usize::from(places.start)..usize::from(places.end));
-    let words = whole.end.div_ceil(WORD_BASES) - whole.start / WORD_BASES;
-    Placed { words: &bases.words()[*first_word as usize..][..words], whole, copied }
+fn placed<'a>(members: &[Member], aligned: &'a [[Word; LANES]], index: u16) -> Placed<'a> {
+    let Member { at, whole, copied, .. } = &members[usize::from(index)];
+    let widen = |places: &Range<u16>| usize::from(places.start)..usize::from(places.end);
+    let (whole, copied) = (widen(whole), widen(copied));
+    let count = (whole.start % WORD_BASES + whole.len()).div_ceil(LANES_BASES);
+    Placed { words: &aligned[*at as usize..][..count], whole, copied }
 }
 
 /// The lengths of the runs of one base with which a sequence starts and ends, or zero for one under [`RUN_BASES_MIN`].
@@ -271,8 +316,11 @@ fn end_runs(sequence: Sequence) -> [usize; 2] {
     let Some(last) = sequence.length.checked_sub(RUN_BASES_MIN) else { return [0; 2] };
     let is_run = |at| {
         let word = sequence.word(at);
-        differences(word ^ repeated(word & 3)).trailing_zeros() as usize >= 2 * RUN_BASES_MIN
+        (word ^ repeated(word & 3)) & mask(RUN_BASES_MIN as u32) == 0
     };
+    if !(is_run(0) | is_run(last)) {
+        return [0; 2];
+    }
     let length = |windows| if windows == 0 { 0 } else { windows + RUN_BASES_MIN - 1 };
     [
         length((0..=last).take_while(|&at| is_run(at)).count()),

@@ -5,7 +5,10 @@ use std::ops::Range;
 /// The bases in a `u64`.
 pub(super) const WORD_BASES: usize = 32;
 /// The low bit of every base in a word.
-const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+pub(super) const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+
+/// 32 bases, in the order of bytes that a part has.
+pub(super) type Word = [u8; 8];
 
 /// A stretch of bases as a part holds it.
 #[derive(Clone, Copy)]
@@ -21,7 +24,7 @@ pub struct Sequence<'a> {
 
 impl<'a> Sequence<'a> {
     #[inline(always)]
-    pub(super) fn of(words: &'a [[u8; 8]], bases: Range<usize>) -> Self {
+    pub(super) fn of(words: &'a [Word], bases: Range<usize>) -> Self {
         Self { packed: words.as_flattened(), start: bases.start, length: bases.len(), is_continued: false }
     }
 
@@ -59,18 +62,11 @@ pub(super) fn differences(changes: u64) -> u64 {
     (changes | changes >> 1) & LOW_BITS
 }
 
-/// The low bit of each base of the word with this index whose place is in the range.
-#[inline(always)]
-pub(super) fn bases_within(index: usize, places: &Range<usize>) -> u64 {
-    let from = |place: usize| LOW_BITS.unbounded_shl(2 * place.saturating_sub(index * WORD_BASES) as u32);
-    from(places.start) & !from(places.end)
-}
-
 /// Joins bases end to end.
 #[derive(Default)]
 pub(super) struct BaseWriter {
     /// The word in which the bases end is zero past them. Later words are arbitrary.
-    words: Vec<[u8; 8]>,
+    words: Vec<Word>,
     bases: usize,
 }
 
@@ -81,20 +77,6 @@ impl BaseWriter {
 
     pub fn packed(&self) -> &[u8] {
         &self.words.as_flattened()[..self.bases.div_ceil(4)]
-    }
-
-    #[inline(always)]
-    pub fn words(&self) -> &[[u8; 8]] {
-        &self.words
-    }
-
-    /// Goes on at this place of the next word. Returns that word's index.
-    #[inline(always)]
-    pub fn start_word(&mut self, at: usize) -> usize {
-        let index = self.bases.div_ceil(WORD_BASES);
-        self.words.get_mut(index).into_iter().for_each(|word| *word = [0; 8]);
-        self.bases = index * WORD_BASES + at;
-        index
     }
 
     /// Changes a base by XOR.

@@ -1,7 +1,7 @@
 //! Finding the clusters that have the same bases beside the anchor.
 
 use crate::{
-    format::part::{Anchor, Sequence, coded::Placed, sequence::WORD_BASES},
+    format::part::{Anchor, coded::Placed},
     kmer::dna::mask,
 };
 
@@ -14,24 +14,16 @@ const EMPTY: u32 = u32::MAX;
 /// A hash table from flanks to clusters, in which a flank may have several.
 #[derive(Default)]
 pub struct Flanks {
-    /// Each has 16 bits of a key, above a cluster's number.
+    /// Each has a key's tag above a cluster's number.
     slots: Vec<u32>,
     shift: u32,
 }
 
-/// A hash of each flank that a member has.
-#[inline(always)]
-pub fn keys(member: &Placed, anchor_place: usize) -> [Option<u64>; 2] {
-    let bases = Sequence::of(member.words, 0..0);
-    let skipped = member.whole.start / WORD_BASES * WORD_BASES;
-    let starts = [anchor_place.wrapping_sub(FLANK_BASES), anchor_place + Anchor::BASES];
-    std::array::from_fn(|side| {
-        let start = starts[side];
-        (member.copied.start..=member.copied.end.saturating_sub(FLANK_BASES)).contains(&start).then(|| {
-            let flank = bases.word(start - skipped) & mask(FLANK_BASES as u32);
-            (flank << 1 | side as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-        })
-    })
+/// Where in the table a flank's search starts, and 16 more bits of its hash.
+#[derive(Clone, Copy)]
+pub struct Key {
+    slot: usize,
+    tag: u32,
 }
 
 impl Flanks {
@@ -44,24 +36,47 @@ impl Flanks {
         self.slots.resize(slots + PROBES_MAX, EMPTY);
     }
 
+    /// The keys of a member's two flanks. If it has only one, that is given twice. If it has none, its anchor's bases serve.
     #[inline(always)]
-    pub fn clusters(&self, key: u64) -> impl Iterator<Item = u16> {
-        let slots = self.slots[(key >> self.shift) as usize..][..PROBES_MAX]
-            .iter()
-            .take_while(|&&slot| slot != EMPTY);
-        slots.filter(move |&&slot| slot >> 16 == tag(key)).map(|&slot| slot as u16)
+    pub fn keys(&self, member: &Placed, anchor_place: usize) -> [Key; 2] {
+        let (left, right) = (anchor_place.wrapping_sub(FLANK_BASES), anchor_place + Anchor::BASES);
+        let has_left = member.copied.start + FLANK_BASES <= anchor_place;
+        let has_right = right + FLANK_BASES <= member.copied.end;
+        let first = if has_left {
+            left
+        } else if has_right {
+            right
+        } else {
+            anchor_place
+        };
+        let key = |start: usize| {
+            let flank = member.bases(start..start + FLANK_BASES).word(0) & mask(FLANK_BASES as u32);
+            let hash = (flank << 1 | u64::from(start == right)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            Key { slot: (hash >> self.shift) as usize, tag: u32::from((hash >> 24) as u16) }
+        };
+        [key(first), key(if has_right { right } else { first })]
+    }
+
+    /// The next cluster that has this flank, after so many slots have been searched.
+    #[inline(always)]
+    pub fn next(&self, key: Key, probes: &mut usize) -> Option<u16> {
+        while *probes < PROBES_MAX {
+            let slot = self.slots[key.slot + *probes];
+            *probes += 1;
+            if slot == EMPTY {
+                return None;
+            }
+            if slot >> 16 == key.tag {
+                return Some(slot as u16);
+            }
+        }
+        None
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, key: u64, cluster: u16) {
-        let entry = tag(key) << 16 | u32::from(cluster);
-        let slots = &mut self.slots[(key >> self.shift) as usize..][..PROBES_MAX];
-        let at = slots.iter().position(|&slot| slot == entry || slot == EMPTY);
+    pub fn insert(&mut self, key: Key, cluster: u16) {
+        let (entry, slots) = (key.tag << 16 | u32::from(cluster), &mut self.slots[key.slot..][..PROBES_MAX]);
+        let at = slots.iter().position(|&slot| (slot == entry) | (slot == EMPTY));
         slots[at.unwrap_or(usize::from(cluster) % PROBES_MAX)] = entry;
     }
-}
-
-#[inline(always)]
-fn tag(key: u64) -> u32 {
-    (key >> 24) as u16 as u32
 }

@@ -1,6 +1,6 @@
 //! Writing coded chunks.
 
-use std::ops::Range;
+use std::{array::from_fn, ops::Range};
 
 use super::{CLIP_ORDER, Codes, SEQUENCE_BASES_MAX, TRANSITION};
 use crate::format::{
@@ -8,17 +8,61 @@ use crate::format::{
     frame::put_varint,
     part::{
         BASES_PER_BYTE_MAX, Sequence,
-        sequence::{BaseWriter, WORD_BASES, bases_within, differences, repeated},
+        lanes::{self, LANES, LANES_BASES, Lanes},
+        sequence::{BaseWriter, WORD_BASES, Word, differences, repeated},
     },
 };
 
 /// A sequence in its place beside a consensus. Places count bases from the start of the consensus's first word.
 pub struct Placed<'a> {
-    /// From the word in which it starts.
-    pub words: &'a [[u8; 8]],
+    /// From the word in which it starts, with arbitrary bases around it.
+    pub words: &'a [[Word; LANES]],
     pub whole: Range<usize>,
     /// What is copied from the consensus. The rest is clipped.
     pub copied: Range<usize>,
+}
+
+impl<'a> Placed<'a> {
+    /// The place of its first word.
+    #[inline(always)]
+    fn origin(&self) -> usize {
+        self.whole.start / WORD_BASES * WORD_BASES
+    }
+
+    #[inline(always)]
+    pub fn bases(&self, places: Range<usize>) -> Sequence<'a> {
+        Sequence::of(self.words.as_flattened(), places.start - self.origin()..places.end - self.origin())
+    }
+
+    /// Its bases, 256 at a time, each time with the place of the first.
+    #[inline(always)]
+    pub fn lanes(&self) -> impl Iterator<Item = (usize, Lanes)> {
+        let origin = self.origin();
+        self.words.iter().enumerate().map(
+            #[inline(always)]
+            move |(index, words)| (origin + index * LANES_BASES, lanes::load(words)),
+        )
+    }
+
+    /// Calls `each` with the place and the change of every base in `places` that differs from the consensus.
+    #[inline(always)]
+    pub fn for_each_mismatch(
+        &self,
+        consensus: &[Word],
+        places: &Range<usize>,
+        mut each: impl FnMut(usize, u64),
+    ) {
+        for (origin, bases) in self.lanes() {
+            let (others, within) =
+                (lanes::load(&consensus[origin / WORD_BASES..]), lanes::within(origin, places));
+            let changes: Lanes = from_fn(|lane| bases[lane] ^ others[lane]);
+            lanes::for_each_place(
+                from_fn(|lane| differences(changes[lane]) & within[lane]),
+                #[inline(always)]
+                |at| each(origin + at, changes[at / WORD_BASES] >> (at % WORD_BASES * 2) & 3),
+            );
+        }
+    }
 }
 
 /// Gathers clusters for one chunk. Its codes are chosen when it is full.
@@ -50,29 +94,27 @@ impl CodedWriter {
 
     /// Adds a cluster of at least one sequence. They are in the order in which their copied bases start.
     #[inline(always)]
-    pub fn push<'a>(&mut self, consensus: &[[u8; 8]], sequences: impl ExactSizeIterator<Item = Placed<'a>>) {
+    pub fn push<'a>(&mut self, consensus: &[Word], sequences: impl ExactSizeIterator<Item = Placed<'a>>) {
         self.cluster_sizes.push(sequences.len());
         let (mut first, mut last, mut end) = (None, None, 0);
-        for Placed { words, whole, copied } in sequences {
-            let (first_word, skipped) = (whole.start / WORD_BASES, whole.start / WORD_BASES * WORD_BASES);
+        for sequence in sequences {
+            let Placed { whole, copied, .. } = &sequence;
             let clipped = [whole.start..copied.start, copied.end..whole.end];
-            for end in clipped.iter().filter(|end| !end.is_empty()) {
-                self.clipped.append(Sequence::of(words, end.start - skipped..end.end - skipped));
+            if whole != copied {
+                clipped.iter().for_each(|end| self.clipped.append(sequence.bases(end.clone())));
             }
-            for (index, (&word, &other)) in (first_word..).zip(words.iter().zip(&consensus[first_word..])) {
-                let changes = u64::from_le_bytes(word) ^ u64::from_le_bytes(other);
-                let mut left = differences(changes) & bases_within(index, &copied);
-                while left != 0 {
-                    let bit = left.trailing_zeros() as usize;
-                    let place = self.bases + index * WORD_BASES + bit / 2 - whole.start;
-                    self.substitutions.push((place as u32) << 2 | (changes >> bit & 3) as u32);
-                    left &= left - 1;
-                }
-            }
+            sequence.for_each_mismatch(
+                consensus,
+                copied,
+                #[inline(always)]
+                |place, change| {
+                    self.substitutions.push(((self.bases + place - whole.start) << 2) as u32 | change as u32)
+                },
+            );
             self.sequences.push(Entry {
                 gap: (copied.start - last.replace(copied.start).unwrap_or(copied.start)) as u16,
                 length: whole.len() as u16,
-                clipped: clipped.map(|end| end.len() as u16),
+                clipped: [clipped[0].len() as u16, clipped[1].len() as u16],
             });
             self.bases += whole.len();
             first.get_or_insert(copied.start);
