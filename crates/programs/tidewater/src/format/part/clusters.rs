@@ -20,7 +20,7 @@ use super::{
     lanes::{self, LANES, LANES_BASES},
     sequence::{WORD_BASES, Word, repeated},
 };
-use crate::kmer::dna::mask;
+use crate::{cpu, kmer::dna::mask};
 
 /// The place at which every anchor starts.
 const ANCHOR_PLACE: usize = SEQUENCE_BASES_MAX + 1;
@@ -124,7 +124,8 @@ impl Group {
         self.clusters.clear();
         self.consensuses.restart(self.words().len());
         self.flanks.restart(self.members.len());
-        for &key in &order {
+        for (at, &key) in order.iter().enumerate() {
+            self.prefetch(|ahead| order.get(at + ahead).map(|&key| key as u16));
             self.assign(key as u16, anchor_place);
         }
         for cluster in 0..self.clusters.len() {
@@ -132,10 +133,12 @@ impl Group {
         }
         for (index, cluster) in self.clusters.iter().enumerate().filter(|(_, cluster)| cluster.first != NONE)
         {
+            self.prefetch(|ahead| self.clusters.get(index + ahead).map(|cluster| cluster.first));
             order.clear();
             let mut member = cluster.first;
             while member != NONE {
                 order.push(self.sort_key(member));
+                self.prefetch_bases(member);
                 member = self.members[usize::from(member)].next;
             }
             if cluster.has_adopted {
@@ -195,6 +198,24 @@ impl Group {
             let end = &mut ends[usize::from(member.copied.start)];
             order[usize::from(*end)] = self.sort_key(index as u16);
             *end += 1;
+        }
+    }
+
+    /// A large group does not fit in a core's cache. `upcoming` tells which member will be wanted so many steps from now.
+    #[inline(always)]
+    fn prefetch(&self, upcoming: impl Fn(usize) -> Option<u16>) {
+        if let (Some(soon), Some(later)) = (upcoming(3), upcoming(6)) {
+            cpu::prefetch(self.members.as_ptr().wrapping_add(later.into()));
+            self.prefetch_bases(soon);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_bases(&self, member: u16) {
+        if let Some(member) = self.members.get(usize::from(member)) {
+            let words = self.aligned.as_ptr().wrapping_add(member.at as usize).cast::<Word>();
+            cpu::prefetch(words);
+            cpu::prefetch(words.wrapping_add(LANES - 1));
         }
     }
 
