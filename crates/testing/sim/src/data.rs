@@ -54,21 +54,12 @@ pub(crate) struct JobData {
     /// If it began during its upload: the splits that its mappers have, in place of the model's equal ones.
     pub splits: Option<Arc<Splits>>,
     wrong: BTreeMap<Root, Flaws>,
-    pub spent_keys: std::collections::BTreeSet<TaskId>,
 }
 
 impl JobData {
     pub fn new(id: JobId, model: JobModel) -> Self {
         let pipeline = model.pipeline();
-        Self {
-            id,
-            program: pipeline.program.digest(),
-            pipeline,
-            model,
-            splits: None,
-            wrong: BTreeMap::new(),
-            spent_keys: [].into(),
-        }
+        Self { id, program: pipeline.program.digest(), pipeline, model, splits: None, wrong: BTreeMap::new() }
     }
 
     /// How many times the size of its stage's tasks in the model this one is.

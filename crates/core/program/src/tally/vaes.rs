@@ -19,8 +19,7 @@ pub struct Vaes([Vector; 11]);
 impl Vaes {
     pub fn new(key: &TallyKey) -> Option<Self> {
         // SAFETY: the features that it needs have just been detected.
-        (has!("aes") && has!("vaes") && has!("avx512f") && std::env::var_os("WITHOUT_AVX512").is_none())
-            .then(|| unsafe { Self::expand(key) })
+        (has!("aes") && has!("vaes") && has!("avx512f")).then(|| unsafe { Self::expand(key) })
     }
 
     /// The weighted sum of up to [`ITEMS_AT_ONCE`] items, unless some weight is in the millions.

@@ -19,8 +19,6 @@ mod distinct;
 mod form;
 mod limits;
 mod links;
-#[cfg(all(feature = "lab", target_arch = "x86_64"))]
-pub(crate) mod sumcheck;
 mod witness;
 
 use std::{
