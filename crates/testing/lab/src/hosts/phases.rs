@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt::Write, ops::Range};
 
 use assay_api::{JobProfile, Milestones, TaskProfile};
 
-use super::{record::NodeUsage, timeline::GatheredLogs};
+use super::{
+    record::NodeUsage,
+    timeline::{GatheredLogs, growth},
+};
 use crate::{Role, cluster::bytes_per_second};
 
 /// A worker that has a task waits, while it uses less than this share of a core and of its downlink.
@@ -79,7 +82,7 @@ fn task_times(tasks: &[&TaskProfile]) -> String {
     )
 }
 
-/// What one node did between two readings.
+/// What one worker did between two readings.
 struct Interval<'a> {
     seconds: f64,
     before: &'a NodeUsage,
@@ -87,14 +90,9 @@ struct Interval<'a> {
 }
 
 impl Interval<'_> {
-    /// A total of 0 is that of a node which did not answer, and one that falls is that of a node which has restarted.
+    /// A total that falls is that of a worker which has restarted.
     fn growth(&self, total: fn(&NodeUsage) -> u64) -> f64 {
-        let before = total(self.before);
-        if before == 0 && self.before.role == Role::Notary {
-            0.0
-        } else {
-            total(self.after).saturating_sub(before) as f64
-        }
+        total(self.after).saturating_sub(total(self.before)) as f64
     }
 
     fn computing_s(&self) -> f64 {
@@ -122,13 +120,13 @@ impl Interval<'_> {
     }
 }
 
-/// The intervals of all nodes with this role that ended in `period`.
-fn intervals<'a>(logs: &'a GatheredLogs, role: Role, period: &Range<f64>) -> Vec<Interval<'a>> {
+/// All workers' intervals that ended in `period`.
+fn intervals<'a>(logs: &'a GatheredLogs, period: &Range<f64>) -> Vec<Interval<'a>> {
     let pairs =
         logs.hosts.iter().flat_map(|lines| lines.windows(2)).filter(|pair| period.contains(&pair[1].time));
     let of_host = pairs.flat_map(|pair| {
         let earlier: BTreeMap<_, _> = pair[0].nodes.iter().map(|node| (&node.name, node)).collect();
-        pair[1].nodes.iter().filter(move |node| node.role == role).filter_map(move |after| {
+        pair[1].nodes.iter().filter(|node| node.role == Role::Worker).filter_map(move |after| {
             Some(Interval { seconds: pair[1].time - pair[0].time, before: earlier.get(&after.name)?, after })
         })
     });
@@ -137,10 +135,11 @@ fn intervals<'a>(logs: &'a GatheredLogs, role: Role, period: &Range<f64>) -> Vec
 
 /// One row's cells. A worker can compute, send and receive at once, so its shares need not add up.
 fn machines(logs: &GatheredLogs, period: Range<f64>) -> String {
-    let (notaries, workers) =
-        (intervals(logs, Role::Notary, &period), intervals(logs, Role::Worker, &period));
+    let workers = intervals(logs, &period);
     let mbit = |total: fn(&NodeUsage) -> u64| {
-        notaries.iter().fold(0.0, |sum, it| sum + it.growth(total))
+        let curves = logs.of_nodes(Role::Notary, |node| total(node) as f64);
+        let until = |time| growth(&curves, time, 1)[0];
+        (until(period.end) - until(period.start))
             / (period.end - period.start).max(1.0)
             / bytes_per_second(1.0)
     };

@@ -83,7 +83,7 @@ impl GatheredLogs {
     }
 
     /// A figure of each node with this role, over time.
-    fn of_nodes(&self, role: Role, figure: impl Fn(&NodeUsage) -> f64) -> Vec<Vec<(f64, f64)>> {
+    pub fn of_nodes(&self, role: Role, figure: impl Fn(&NodeUsage) -> f64) -> Vec<Vec<(f64, f64)>> {
         let mut nodes = BTreeMap::<&str, Vec<_>>::new();
         for line in self.hosts.iter().flatten() {
             for node in line.nodes.iter().filter(|node| node.role == role) {
@@ -204,7 +204,7 @@ fn level(curve: &[(f64, f64)], time: f64) -> Option<f64> {
 
 /// How much running totals grew, all together, in each of so many even steps from 0 to `seconds`. A total that falls
 /// is that of a node which did not answer or has restarted, and counts again once it is above its old peak.
-fn growth(curves: &[Vec<(f64, f64)>], seconds: f64, steps: usize) -> Vec<f64> {
+pub(super) fn growth(curves: &[Vec<(f64, f64)>], seconds: f64, steps: usize) -> Vec<f64> {
     let (mut sums, step) = (vec![0.0; steps], seconds / steps as f64);
     for curve in curves {
         let mut peak = curve.first().map_or(0.0, |point| point.1);
