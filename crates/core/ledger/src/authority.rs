@@ -38,6 +38,7 @@ impl Ledger {
             Action::Extend(extension) => owns_job(extension.upload),
             Action::Submit(submission) => owns_job(submission.job),
             Action::AnnounceSource { upload: id, .. }
+            | Action::NoteGrouping { upload: id, .. }
             | Action::NoteOlderReader(id)
             | Action::StateSound(id)
             | Action::NoteUnpacked(id, _)

@@ -113,6 +113,8 @@ pub(crate) struct AddedIn8 {
     pub uploaded_records: OrdMap<JobId, assay_program::Fingerprint>,
     /// For each input that has compressed parts.
     pub savings: OrdMap<JobId, crate::unpacked::Savings>,
+    /// See [`Ledger::grouping`]. Only open uploads have one.
+    pub groupings: OrdMap<JobId, crate::grouping::Grouping>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

@@ -152,6 +152,7 @@ impl Ledger {
         self.release_copied(id);
         self.take_back_claim(id);
         self.added.found_outputs.remove(&id);
+        self.added_in_8.groupings.remove(&id);
         self.release(DatasetId::Input(id));
         self.jobs.remove(&id);
         self.running.remove(&id);
@@ -216,6 +217,7 @@ impl Ledger {
         self.close_input(&job, input, bytes);
         self.open_outputs(&mut job, grant);
         self.added.found_outputs.remove(&id);
+        self.added_in_8.groupings.remove(&id);
         self.job_count += 1;
         self.edits.taken_up.remove(&id);
         self.jobs.insert(id, Arc::new(job));
@@ -246,7 +248,8 @@ impl Ledger {
 
     /// Makes this the load of an open upload, if the servers can bear it.
     pub(crate) fn set_upload_load(&mut self, id: JobId, load: Load) -> Result<(), Refusal> {
-        let (dataset, _) = self.open_upload(id)?;
+        let ((dataset, _), load) =
+            (self.open_upload(id)?, load.with(self.grouping_load(id), u64::saturating_add));
         self.check_load(&dataset.owner, dataset.load, load)?;
         self.datasets.update(DatasetId::Input(id), |dataset| dataset.load = load);
         Ok(())

@@ -25,6 +25,7 @@ impl Ledger {
                 .all(|&id| self.upload(id).is_some() || self.running.contains(&id))
         );
         assert!(self.added.found_outputs.keys().all(|&id| self.upload(id).is_some()));
+        assert!(self.added_in_8.groupings.keys().all(|&id| self.upload(id).is_some()));
         assert!(self.added.older_readers.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added_in_8.stated_sound.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added.input_versions.keys().all(|&id| self.owner(id).is_some()));

@@ -24,6 +24,7 @@ mod deletion;
 mod early;
 mod format;
 mod format_3_pause;
+mod grouping;
 mod handover;
 mod input_versions;
 mod intake;

@@ -114,6 +114,12 @@ pub enum Action {
     StateSound(JobId),
     /// Notes the [unpacked sizes](Ledger::unpacked_bytes) of an upload's compressed parts. The proposer has checked the notaries' signatures.
     NoteUnpacked(JobId, Vec<(PieceRef, u64)>),
+    /// Adds to the record of how one source's reads are [grouped](Ledger::grouping).
+    NoteGrouping {
+        upload: JobId,
+        source: u32,
+        choices: Vec<(assay_program::PartPlace, u32)>,
+    },
 }
 
 impl Action {
@@ -387,6 +393,7 @@ impl Ledger {
             // It confirms nothing to a user, and a running upload sends so many that it could hardly be deleted.
             | Action::Extend(_)
             | Action::AnnounceSource { .. }
+            | Action::NoteGrouping { .. }
             | Action::SignUp(_)
             | Action::Invite { .. }
             | Action::Activate(_) => None,
@@ -416,6 +423,9 @@ impl Ledger {
             }
             Action::AnnounceSource { upload, index, list } => {
                 return self.announce_source(upload, index, list);
+            }
+            Action::NoteGrouping { upload, source, choices } => {
+                return self.note_grouping(upload, source, choices);
             }
             Action::KeepUpload(id) => return self.keep_input(id),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),

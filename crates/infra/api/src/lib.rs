@@ -62,7 +62,7 @@ pub use storage::{
     Backup, BackupCheck, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
 };
 pub use upload::{
-    Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, KeyUse, NewUpload,
-    STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
+    Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, Grouping, KeyUse,
+    NewUpload, STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
     check_stated_sound,
 };

@@ -281,6 +281,14 @@ pub struct AnnouncedSource {
     pub list: FileList,
 }
 
+/// How a client has chosen to group its reads. The grid only keeps this for it, until the upload closes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Grouping {
+    /// The places of plain parts, each with the number of the window in which its reads are grouped, or 0 if it is sent as it is.
+    #[schema(value_type = Vec<Vec<Object>>)]
+    pub choices: Vec<(assay_program::PartPlace, u32)>,
+}
+
 /// An open upload, and how far its sources have come.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct UploadSources {

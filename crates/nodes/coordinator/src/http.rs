@@ -16,6 +16,7 @@ mod datasets;
 mod doubted_inputs;
 mod explain;
 mod grid;
+mod grouping;
 mod intake;
 mod jobs;
 mod keys;
@@ -115,6 +116,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(intake::extend))
         .routes(routes!(sources::list, sources::finish))
         .routes(routes!(sources::close))
+        .routes(routes!(grouping::show, grouping::note))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
         .routes(routes!(intake::open, keys::find))
         .routes(routes!(intake::measure))
