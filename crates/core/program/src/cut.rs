@@ -34,11 +34,10 @@ use crate::{CutError, DECODERS_MAX, InputFile, InputSummary, Sha256, text::Input
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
-/// Bounds the parts that are being filled, one for each thread. As much again may wait to be joined. So with large parts
-/// there are fewer threads: 16 at 64 MiB, which can still fill a line of 20 Gbit/s.
+/// With large parts this allows fewer threads: 16 at 64 MiB, which can still fill a line of 20 Gbit/s.
 const FILLING_BYTES_MAX: usize = 1 << 30;
 
-/// How to cut an input into parts. Every field but `threads` and `decoders` affects which parts come out.
+/// How to cut an input into parts. The fields before `threads` affect which parts come out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CutOptions {
     /// A part ends with the first unit (see [`PartWriter`]) that brings it to this size.
@@ -53,6 +52,8 @@ pub struct CutOptions {
     pub threads: usize,
     /// How many of those may be files that [need a large decoder](InputFile::needs_large_decoder).
     pub decoders: usize,
+    /// Bounds the parts that are being filled, one for each thread. As much again may wait to be joined.
+    pub filling_bytes_max: usize,
 }
 
 impl CutOptions {
@@ -60,7 +61,15 @@ impl CutOptions {
     pub fn new(part_bytes: usize) -> Self {
         let (share, slice_bytes_min) = (InputShare::ALL, SLICE_BYTES_MIN);
         let pipe_growth = [Growth::NONE; 2];
-        Self { part_bytes, pipe_growth, share, slice_bytes_min, threads: 1, decoders: DECODERS_MAX }
+        Self {
+            part_bytes,
+            pipe_growth,
+            share,
+            slice_bytes_min,
+            threads: 1,
+            decoders: DECODERS_MAX,
+            filling_bytes_max: FILLING_BYTES_MAX,
+        }
     }
 
     /// Sets the number of threads, which does not change the parts.
@@ -137,7 +146,7 @@ pub fn cut_in_parallel(
     emit: &Emit,
     encode: impl Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + Sync,
 ) -> Result<Vec<InputSummary>, CutError> {
-    let threads = cutting.threads.min(FILLING_BYTES_MAX / cutting.part_bytes.max(1)).max(1);
+    let threads = cutting.threads.min(cutting.filling_bytes_max / cutting.part_bytes.max(1)).max(1);
     let slices = Slices::plan(files, cutting, threads)?;
     let cut = Cut {
         leftovers: Leftovers::new(&slices.seekable, cutting.part_bytes, threads),

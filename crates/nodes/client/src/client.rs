@@ -291,6 +291,21 @@ impl Client {
         self.post(&format!("/v1/uploads/{job}/announce"), source).await
     }
 
+    /// How one source's reads have been grouped so far.
+    pub async fn grouping(&self, job: JobId, source: u32) -> Result<assay_api::Grouping, Error> {
+        self.get(&format!("/v1/uploads/{job}/grouping/{source}")).await
+    }
+
+    /// Adds to that record.
+    pub async fn note_grouping(
+        &self,
+        job: JobId,
+        source: u32,
+        more: &assay_api::Grouping,
+    ) -> Result<(), Error> {
+        self.post(&format!("/v1/uploads/{job}/grouping/{source}"), more).await
+    }
+
     /// Records that one source of an upload has finished.
     pub async fn finish_source(&self, job: JobId, source: &UploadedSource) -> Result<(), Error> {
         self.post_until_confirmed(&format!("/v1/uploads/{job}/sources"), source).await

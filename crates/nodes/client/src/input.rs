@@ -243,14 +243,16 @@ pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
 }
 
 /// How an input is read.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct ReadOptions {
-    /// How many threads read local files. The parts do not depend on it.
+    /// How many threads read local files. The result does not depend on it.
     pub threads: usize,
     /// Whether the receipt is to have each input file's SHA-256.
     pub checksums: bool,
     /// Whether a file may be given more than once, and count each time.
     pub allow_repeats: bool,
+    /// Whether a k-mer job's reads are grouped. The result does not depend on it.
+    pub grouping: crate::GroupReads,
 }
 
 #[cfg(test)]

@@ -52,7 +52,7 @@ pub use selection::{BadSelection, Selection};
 pub use submit::{JobRequest, UnfinishedUpload};
 pub use verify::{Verified, verify, verify_selection};
 
-pub use crate::{input::ReadOptions, result_folder::Rejection};
+pub use crate::{input::ReadOptions, result_folder::Rejection, upload::GroupReads};
 
 /// Checks at compile time that the client's futures are `Send`. Callers spawn them on a threaded runtime, and one
 /// stray borrow in a closure would forbid that.

@@ -14,7 +14,7 @@ use assay_tidewater::{Params, plan};
 use indicatif::ProgressBar;
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
+    Client, Error, GroupReads, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
     input::ReadOptions,
     measured_input::MeasuredInput,
@@ -64,7 +64,7 @@ impl Client {
     pub async fn add_source(
         &self,
         (id, index): (JobId, u32),
-        (input, options): (&InputSource, ReadOptions),
+        (input, mut options): (&InputSource, ReadOptions),
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
@@ -78,7 +78,7 @@ impl Client {
         };
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
-        let input = self.measured(input, options, progress).await?;
+        let input = self.measured(input, &options, progress).await?;
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
         let samples = input.samples();
         let (draft, count) = (&upload.draft, sources.len());
@@ -86,18 +86,26 @@ impl Client {
             Some(bases) => declared_cutting(draft, bases, &samples, count),
             None => plan::cutting_for_source(draft, bases(&samples), pipes(&samples), count),
         };
-        self.save_source((&upload, index, count), (&input, options), cutting, catalog, progress).await
+        // A finished source is added again to bring back lost parts. If none was grouped then, none may be now.
+        if sources[index as usize].is_some()
+            && upload.checks_contents
+            && self.grouping(id, index).await?.choices.is_empty()
+        {
+            options.grouping = GroupReads::No;
+        }
+        self.save_source((&upload, index, count), (&input, &options), cutting, catalog, progress).await
     }
 
     async fn save_source(
         &self,
         (upload, index, sources): (&Upload, u32, usize),
-        (input, options): (&MeasuredInput<'_>, ReadOptions),
+        (input, options): (&MeasuredInput<'_>, &ReadOptions),
         cutting: CutOptions,
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let (uploader, program) = (Uploader::new(self, upload, progress), catalog.load(&upload.draft, &[])?);
+        let uploader = Uploader::new(self, upload, progress).of_source(index, sources as u32);
+        let program = catalog.load(&upload.draft, &[])?;
         let work = EarlyWork {
             client: self,
             upload,

@@ -168,7 +168,7 @@ impl Client {
     ) -> anyhow::Result<(JobId, bool)> {
         let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
-        let measured = self.measured(input, *options, progress).await?;
+        let measured = self.measured(input, options, progress).await?;
         repeats::check_included(&request.datasets)?;
         if !options.allow_repeats {
             repeats::check_datasets(&request.all_datasets(), &[])?;
@@ -304,9 +304,10 @@ impl Client {
     pub(crate) async fn measured<'a>(
         &self,
         input: &'a InputSource,
-        options: ReadOptions,
+        options: &ReadOptions,
         progress: &ProgressBar,
     ) -> anyhow::Result<MeasuredInput<'a>> {
+        options.grouping.check()?;
         let measured = match input {
             InputSource::Files(files) => MeasuredInput::Files(files),
             InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
@@ -345,7 +346,7 @@ impl Client {
                     return Ok(read.clone().with(&[], &self.files_of_key(key).await?));
                 }
             };
-            let (names, inputs) = Cutter::start(program, files, cutting, *options, progress).names().await?;
+            let (names, inputs) = Cutter::start(program, files, cutting, options, progress).names().await?;
             let (parts, _) = request.arrange(names.into_iter().map(|name| (name, name.bytes)));
             let is_order_free = upload.draft.program.name == assay_tidewater::NAME;
             let is_same = PieceTable(parts).root().0 == submitted
@@ -358,7 +359,7 @@ impl Client {
 
         let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments(), plan.stored_sides()).await?;
-        let saving = uploader.save_input(input, program, cutting, *options);
+        let saving = uploader.save_input(input, program, cutting, options);
         let ((parts, inputs), narrowed) = match plan.early().filter(|_| datasets.is_empty()) {
             Some(planner) => {
                 let saved = &uploader.saved;
@@ -485,8 +486,8 @@ async fn stored_bytes_min(
     };
     warn(progress, &format!("{doubt}. It is read first, to find out"));
     let cutting = request.cutting(draft, &MeasuredInput::Files(files));
-    let (options, read) = (ReadOptions { checksums: false, ..*options }, ProgressBar::hidden());
-    let cutter = Cutter::start(program, files, cutting, options, &read);
+    let (options, read) = (ReadOptions { checksums: false, ..options.clone() }, ProgressBar::hidden());
+    let cutter = Cutter::start(program, files, cutting, &options, &read);
     Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))
 }
 

@@ -4,6 +4,7 @@
 //! in flight, whatever the size of the input.
 
 mod early;
+mod grouping;
 mod import;
 mod window;
 
@@ -17,29 +18,35 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::Context;
 use assay_api::{
     Cause, Upload,
     notary::{WITH_CONTENTS, attachment_path, part_path},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{ContentSum, JobId};
-use assay_program::{CutError, CutOptions, InputSummary, PartPlace, Program};
+use assay_program::{CutError, CutOptions, InputFile, InputSummary, PartPlace, Program};
 use assay_protocol::{StorageAck, placement::score};
 use assay_sandbox::StoredSide;
+use assay_tidewater::Packing;
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
-use tokio::{sync::mpsc, task::JoinHandle};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+};
 
+pub use self::grouping::GroupReads;
 pub(crate) use self::{early::EarlyWork, import::MalformedImport};
 use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
     door::is_room_taken,
     error::RequestFailure,
-    input::ReadOptions,
+    input::{ReadOptions, warn},
     measured_input::MeasuredInput,
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
     params::RECHECK_EVERY,
@@ -63,9 +70,42 @@ pub(crate) struct Cutter {
 }
 
 struct CutPart {
-    place: PartPlace,
+    /// See [`Outgoing::place`](assay_tidewater::group::Outgoing::place).
+    place: (PartPlace, u64),
     name: PieceRef,
     bytes: Bytes,
+    /// If there is one, the part is not sent until this says that the choice behind it is recorded.
+    recorded: Option<oneshot::Receiver<()>>,
+}
+
+impl CutPart {
+    fn new(place: (PartPlace, u64), bytes: Vec<u8>) -> Self {
+        Self { place, name: PieceRef::of(&bytes), bytes: bytes.into(), recorded: None }
+    }
+}
+
+/// The files and the options as a program takes them. One bar counts what is `read`, and the other shows warnings.
+fn to_cut(
+    files: &[LocalFile],
+    cutting: CutOptions,
+    options: &ReadOptions,
+    (read, shown): (&ProgressBar, &ProgressBar),
+) -> (Vec<InputFile>, CutOptions) {
+    let mut cutting = cutting.threads(options.threads);
+    if files.iter().any(LocalFile::is_streamed) {
+        cutting.slice_bytes_min = u64::MAX / 4;
+    }
+    let file = |file: &LocalFile| {
+        let (counted, shown) = (file.counted(read), shown.clone());
+        counted
+            .on_warning(move |text| warn(&shown, &text))
+            .with_checksum(options.checksums && file.dataset().is_none())
+    };
+    (files.iter().map(file).collect(), cutting)
+}
+
+fn stopped<T>(_: T) -> io::Error {
+    io::Error::other("the upload has stopped")
 }
 
 impl Cutter {
@@ -73,17 +113,10 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
-        ReadOptions { threads, checksums, .. }: ReadOptions,
+        options: &ReadOptions,
         read: &ProgressBar,
     ) -> Self {
-        let mut cutting = cutting.threads(threads);
-        if files.iter().any(LocalFile::is_streamed) {
-            cutting.slice_bytes_min = u64::MAX / 4;
-        }
-        let files: Vec<_> = files
-            .iter()
-            .map(|file| file.counted(read).with_checksum(checksums && file.dataset().is_none()))
-            .collect();
+        let (files, cutting) = to_cut(files, cutting, options, (read, read));
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
             // A job on a dataset of samples has their table, and none of their files.
@@ -91,8 +124,7 @@ impl Cutter {
                 return Ok(Vec::new());
             }
             program.cut(&files, &cutting, &|place, bytes| {
-                let part = CutPart { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
-                sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
+                sender.blocking_send(CutPart::new((place, 0), bytes)).map_err(stopped)
             })
         });
         Self { parts, thread }
@@ -142,6 +174,10 @@ pub(crate) struct Uploader {
     is_divisible: bool,
     /// Whether notaries are asked what each part holds.
     checks_contents: bool,
+    /// How the reads are packed, if the grid can take them grouped.
+    groupable: Option<Packing>,
+    /// Which of the upload's sources this is, and of how many.
+    source: (u32, u32),
     notaries: NotaryPool,
     pub progress: ProgressBar,
     pub saved: SavedParts,
@@ -162,12 +198,20 @@ impl Uploader {
             job: upload.id,
             is_divisible,
             checks_contents: upload.checks_contents && is_divisible,
+            groupable: Packing::of(&upload.draft.program)
+                .filter(|packing| packing.may_be_grouped && upload.checks_contents),
+            source: (0, 1),
             notaries,
             progress: progress.clone(),
             saved,
             has_begun,
             is_waiting,
         }
+    }
+
+    /// The same, for the source with this `index` among so many.
+    pub fn of_source(self, index: u32, sources: u32) -> Self {
+        Self { source: (index, sources), ..self }
     }
 
     /// What the parts of the files that were `read` must add up to, if the grid checks that. Imports are cut by notaries, in order.
@@ -205,12 +249,13 @@ impl Uploader {
         input: &MeasuredInput<'_>,
         program: Arc<dyn Program>,
         cutting: CutOptions,
-        options: ReadOptions,
+        options: &ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         match input {
-            MeasuredInput::Files(files) => {
-                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await
-            }
+            MeasuredInput::Files(files) => match self.grouped_packing(input, options) {
+                Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
+                None => self.send(Cutter::start(program, files, cutting, options, &self.progress)).await,
+            },
             MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options.checksums).await,
         }
     }
@@ -220,11 +265,14 @@ impl Uploader {
         // The next part is not taken from the cutter until this one has room.
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
-        let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
+        let saving = admitted.map(|(CutPart { place, name, bytes, recorded }, room)| async move {
+            if let Some(recorded) = recorded {
+                recorded.await.context("its grouping was not recorded")?;
+            }
             let (ack, took) = self.save(&self.part_path(name), name, bytes).await?;
             room.end(took);
             self.saved.add(&ack);
-            Ok::<_, Error>((place, ack))
+            anyhow::Ok((place, ack))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
         let acks: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
@@ -306,6 +354,14 @@ impl Uploader {
         &self,
         transfer: impl Fn() -> F,
     ) -> Result<T, Error> {
+        self.wait_out_outages(transfer).await.inspect(|_| self.has_begun.store(true, Relaxed))
+    }
+
+    /// The same, for a request that saves no part.
+    async fn wait_out_outages<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        transfer: impl Fn() -> F,
+    ) -> Result<T, Error> {
         let done = transfer
             .retry(ConstantBuilder::new().with_delay(RECHECK_EVERY).without_max_times())
             .when(|error| error.is_transient() && self.has_begun.load(Relaxed) || is_room_taken(error))
@@ -316,7 +372,6 @@ impl Uploader {
                 }
             })
             .await?;
-        self.has_begun.store(true, Relaxed);
         self.is_waiting.store(false, Relaxed);
         Ok(done)
     }

@@ -131,6 +131,7 @@ impl Notary {
             return Err(Error::Invalid(format!("a compressed part must be sent with {WITH_CONTENTS}")));
         }
         self.save_input(job, draft, &part).await?;
+        self.metrics.unpacked_bytes.inc_by(contents.map_or(piece.bytes, |it| it.unpacked_bytes));
         if draft.program.attachments.iter().any(is_shared_attachment) {
             // Nobody listens while the notary has withdrawn.
             let _ = self.saved_parts.send(job);

@@ -266,7 +266,7 @@ fn unmount_store(cluster: &Cluster) {
 #[test]
 fn a_store_that_goes_away_while_it_is_read_is_not_saved() {
     let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    Reads::new("10M", 1).submit(&cluster, "--mappers 4");
+    Reads::new("10M", 1).submit(&cluster, "--mappers 4 --no-grouping");
     run(&cluster, "cluster begin-backup").unwrap();
     let mut save = assay().command(["backup-host", "-", "--notary"]);
     save.arg(cluster.dir().join("config/notary-0.toml"));

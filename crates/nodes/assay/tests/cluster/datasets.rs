@@ -73,6 +73,8 @@ fn a_dataset_outlives_its_result_and_each_disk_in_turn_and_goes_when_it_is_delet
     let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("3M", 3));
     let first = run(&cluster, &format!("--keep-input {}", reads.file.display()));
     let dataset = first.dataset.unwrap();
+    let saved = |url| assay_lab::Metrics::scrape(url).unwrap().get("assay_notary_input_bytes_total").unwrap();
+    let saved_bytes: u64 = cluster.roster().notaries.iter().map(|notary| saved(&notary.url) as u64).sum();
     cluster.command(["job", "delete", &first.id.to_string()]).succeed().unwrap();
     for notary in cluster.names(Role::Notary) {
         cluster.destroy(&notary).unwrap();
@@ -85,7 +87,7 @@ fn a_dataset_outlives_its_result_and_each_disk_in_turn_and_goes_when_it_is_delet
     assert_eq!(second.root, Some(reads.root));
 
     let listed: Vec<Dataset> = cluster.command(["dataset", "list", "--json"]).json().unwrap();
-    assert!(matches!(&listed[..], [only] if only.id == dataset && only.bytes > 700_000), "{listed:?}");
+    assert!(matches!(&listed[..], [only] if only.id == dataset && only.bytes == saved_bytes), "{listed:?}");
     cluster.command(["dataset", "delete", &dataset.to_string()]).succeed().unwrap();
     until("its parts to go", TIMEOUT, || Ok((input_bytes(&cluster, first.id) == 0).then_some(()))).unwrap();
     assert!(refusal(&cluster, &format!("job submit dataset:{dataset}")).contains("no dataset"));

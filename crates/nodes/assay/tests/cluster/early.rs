@@ -61,7 +61,9 @@ impl Drop for OpenUpload {
 /// Waits until mappers have fetched most of the reads, and returns how many bytes that took.
 fn await_mappers(cluster: &Cluster, bases: u64) -> u64 {
     until("mappers to read the input", TIMEOUT, || {
-        Ok(Some(notary_bytes(cluster, "to_workers")).filter(|&sent| sent > bases / 4 * 3 / 4))
+        let [sent, unpacked, saved] =
+            ["to_workers", "unpacked", "input"].map(|name| notary_bytes(cluster, name));
+        Ok((sent.min(saved) * unpacked / saved.max(1) > bases / 4 * 3 / 4).then_some(sent))
     })
     .unwrap()
 }

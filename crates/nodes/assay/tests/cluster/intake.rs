@@ -80,7 +80,7 @@ fn a_killed_upload_resumes_on_other_cores_and_sends_no_saved_part_again() {
         command
     };
     let mut first = submit("--key once --threads 1").spawn().unwrap();
-    let saved_bytes = || counters(&cluster, "assay_notary_input_bytes_total")[0];
+    let saved_bytes = || counters(&cluster, "assay_notary_unpacked_bytes_total")[0];
     until("some parts", TIMEOUT, || Ok((saved_bytes() > 1 << 20).then_some(()))).unwrap();
     first.kill().unwrap();
     first.wait().unwrap();

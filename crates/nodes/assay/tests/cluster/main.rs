@@ -35,6 +35,7 @@ mod downloads;
 mod early;
 #[cfg(target_os = "linux")]
 mod failed_writes;
+mod grouping;
 mod histories;
 mod imports;
 #[cfg(unix)]

@@ -191,7 +191,12 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
             datasets: Vec::new(),
             room: Default::default(),
             name: None,
-            options: assay_client::ReadOptions { threads: 1, checksums: true, allow_repeats: false },
+            options: assay_client::ReadOptions {
+                threads: 1,
+                checksums: true,
+                allow_repeats: false,
+                grouping: Default::default(),
+            },
             plan: Box::new(user),
             input,
             key: JobRequest::fresh_key(),

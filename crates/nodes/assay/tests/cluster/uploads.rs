@@ -22,9 +22,9 @@ use crate::{
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 
-/// What each notary has taken in since it started.
+/// What each notary has taken in since it started, as plain parts.
 fn saved_bytes(cluster: &Cluster) -> Vec<u64> {
-    let saved = |url| Metrics::scrape(url).unwrap().get("assay_notary_input_bytes_total").unwrap() as u64;
+    let saved = |url| Metrics::scrape(url).unwrap().get("assay_notary_unpacked_bytes_total").unwrap() as u64;
     cluster.roster().notaries.iter().map(|notary| saved(&notary.url)).collect()
 }
 
@@ -135,7 +135,7 @@ fn saved_parts_outlast_a_broken_pipe_and_a_full_quota() {
     let (text, ada) =
         (fs::read(&reads.file).unwrap(), cluster.command(["token", "create", "ada"]).succeed().unwrap());
     let submit = |text: &[u8]| {
-        let mut submit = cluster.command(["job", "submit"]);
+        let mut submit = cluster.command(["job", "submit", "--no-grouping"]);
         submit.env("ASSAY_TOKEN", ada.trim());
         submit_from_pipe(submit, text)
     };

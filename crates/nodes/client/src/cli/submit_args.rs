@@ -1,13 +1,13 @@
 //! The options that `job submit` shares with the other commands that read an input.
 
-use std::num::NonZero;
+use std::{num::NonZero, path::PathBuf};
 
 use assay_api::Submission;
 use assay_dataflow::JobId;
 use assay_tidewater::Params;
 
 use super::UsageError;
-use crate::{InputCommand, LocalFile, ReadOptions, repeats};
+use crate::{GroupReads, InputCommand, LocalFile, ReadOptions, repeats};
 
 #[derive(clap::Args)]
 pub struct ReadArgs {
@@ -19,6 +19,15 @@ pub struct ReadArgs {
     // cannot be matched to its files (`journal/seal-loops.md`).
     #[arg(long)]
     no_checksums: bool,
+    /// Where reads wait while they are grouped, which makes them smaller to send. It takes a seventh of the size of plain FASTQ,
+    /// or else as much as is free [default: $TMPDIR, or the roomier of /var/tmp and the current folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    /// Send the reads in their files' order. That needs no scratch space and less CPU, but sends two to four times the bytes
+    // It is off because the client sends reads plain by itself whenever grouping would leave the grid idle. It is for comparisons, and
+    // for a machine whose memory is short (`journal/grouping.md`).
+    #[arg(long, conflicts_with = "scratch")]
+    no_grouping: bool,
     #[command(flatten)]
     pub(super) repeats: RepeatArgs,
 }
@@ -26,7 +35,14 @@ pub struct ReadArgs {
 impl ReadArgs {
     pub fn options(&self) -> ReadOptions {
         let threads = super::threads::count(self.threads);
-        ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
+        let grouping = if self.no_grouping { GroupReads::No } else { GroupReads::Yes };
+        let grouping = self.scratch.clone().map_or(grouping, GroupReads::In);
+        ReadOptions {
+            threads,
+            checksums: !self.no_checksums,
+            allow_repeats: self.repeats.allow_repeats,
+            grouping,
+        }
     }
 }
 

@@ -4,7 +4,10 @@
 
 use std::{
     pin::pin,
-    sync::Mutex,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -26,28 +29,32 @@ const PARTS_AT_ONCE_MAX: usize = 4096;
 
 /// The parts that have been saved, and that the coordinators have yet to be told of.
 #[derive(Default)]
-pub(crate) struct SavedParts(Mutex<(Vec<SignedAck>, u64)>);
+pub(crate) struct SavedParts {
+    untold_and_bytes: Mutex<(Vec<SignedAck>, u64)>,
+    /// The plain parts that have been cut, if they may wait to be grouped.
+    pub cut_bytes: Arc<AtomicU64>,
+}
 
 impl SavedParts {
     pub fn add(&self, ack: &SignedAck) {
-        let (untold, bytes) = &mut *self.0.lock().unwrap();
+        let (untold, bytes) = &mut *self.untold_and_bytes.lock().unwrap();
         untold.push(ack.clone());
         *bytes += ack.body.unpacked_bytes();
     }
 
-    /// The unpacked size of all that have been saved.
+    /// The unpacked size of all that have been saved, or are being grouped.
     fn bytes(&self) -> u64 {
-        self.0.lock().unwrap().1
+        self.untold_and_bytes.lock().unwrap().1.max(self.cut_bytes.load(Relaxed))
     }
 
     /// The next to tell of. They stay here until the answer has come, since a call may be dropped.
     fn untold(&self) -> Vec<SignedAck> {
-        self.0.lock().unwrap().0.iter().take(PARTS_AT_ONCE_MAX).cloned().collect()
+        self.untold_and_bytes.lock().unwrap().0.iter().take(PARTS_AT_ONCE_MAX).cloned().collect()
     }
 
     /// Forgets the first `count`, and returns whether any are left.
     fn mark_told(&self, count: usize) -> bool {
-        let (untold, _) = &mut *self.0.lock().unwrap();
+        let (untold, _) = &mut *self.untold_and_bytes.lock().unwrap();
         untold.drain(..count);
         !untold.is_empty()
     }

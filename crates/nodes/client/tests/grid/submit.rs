@@ -27,7 +27,12 @@ async fn submit_with(grid: &Grid, plan: Box<dyn JobPlanner>, letters: &str) -> a
         plan,
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
-        options: ReadOptions { threads: 1, checksums: true, allow_repeats: false },
+        options: ReadOptions {
+            threads: 1,
+            checksums: true,
+            allow_repeats: false,
+            grouping: Default::default(),
+        },
         name: None,
     };
     grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await.map(|(id, _)| id)

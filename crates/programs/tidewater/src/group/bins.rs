@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Packing, cpu,
-    format::part::{CHUNK_BASES, GroupCoder, ReadChunk},
+    format::part::{CHUNK_BASES, GroupCoder, ReadChunk, Sequence},
 };
 
 pub const BIN_BITS: u32 = 11;
@@ -90,21 +90,36 @@ impl Binner {
     /// Deals out the sequences of a plain part, and returns the bytes that the bins have kept.
     pub fn add(&mut self, mut part: &[u8], packing: Packing, bins: &Bins, store: &Store) -> u64 {
         let (mut chunk, mut kept, mut alone) = (ReadChunk::default(), 0, [0; record::room(CHUNK_BASES)]);
+        let mut anchors = Vec::new();
         let bin_of = |key: u32| (key >> (u32::BITS - BIN_BITS)) as usize;
         while chunk.read_whole(&mut part, packing).expect(OUR_PART) {
             cpu::fastest(
                 #[inline(always)]
                 || {
                     self.scan.scan(&chunk.packed);
+                    // All of a chunk's places are found first, so that their cache misses overlap.
+                    anchors.clear();
                     for sequence in chunk.sequences() {
-                        if !record::has_anchor(sequence) {
+                        if record::has_anchor(sequence) {
+                            let at = self.scan.anchor_at(sequence);
+                            let bin = bin_of(record::key(sequence, at));
+                            let place = self.gathered[bin].as_ptr().wrapping_add(self.filled[bin].into());
+                            cpu::prefetch(place);
+                            cpu::prefetch(place.wrapping_add(record::room(sequence.length)));
+                            anchors.push((sequence.start..sequence.start + sequence.length, at, bin));
+                        } else {
                             record::write(sequence, 0, &mut alone);
                             let record = Record::first(&alone).expect("it is whole");
                             kept += bins.append(bin_of(record.key()), record.bytes, store);
-                            continue;
                         }
-                        let at = self.scan.anchor_at(sequence);
-                        let bin = bin_of(record::key(sequence, at));
+                    }
+                    for &(Range { start, end }, at, bin) in &anchors {
+                        let sequence = Sequence {
+                            packed: &chunk.packed,
+                            start,
+                            length: end - start,
+                            is_continued: false,
+                        };
                         let (gathered, mut filled) = (&mut self.gathered[bin], usize::from(self.filled[bin]));
                         filled += record::write(sequence, at, &mut gathered[filled..]);
                         if filled >= GATHERED_BYTES {
