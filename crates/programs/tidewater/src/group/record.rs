@@ -1,6 +1,6 @@
 //! Sequences as they wait in a bin: three bytes that give the length and the anchor's place, and then two bits a base.
 //!
-//! A sequence's *anchor* is the 15-mer with the least hash, on either strand. Reads that overlap well mostly have the same.
+//! A sequence's *anchor* is the 15-mer with the least [`rank`], on either strand. Reads that overlap well mostly have the same.
 
 use crate::{
     format::part::{Anchor, CHUNK_BASES, GroupCoder, Sequence},
@@ -139,12 +139,13 @@ fn mix(word: u32) -> u32 {
     (word ^ word >> 13).wrapping_mul(0x297a_2d39)
 }
 
-/// The order of anchors. Runs of one base come late in it, or every read with such a tail would join one group.
+/// Orders 15-mers by how they differ from `GACTCATTCCATCAT`, last base first. The first few bases then decide, so fewer errors
+/// move an anchor than with a hash. The `G` does not recur, so low ranks do not crowd together, and no run of one base ranks low.
+/// See `journal/read-coder.md`.
 #[inline(always)]
-const fn rank(canonical: u32) -> u32 {
-    (canonical ^ 0x30e1_aef1).wrapping_mul(0x9e37_79b1)
+const fn rank(bases: u32) -> u32 {
+    (bases ^ 0x21d3_d4d3) << 2
 }
-const _: () = assert!(rank(0) >> 30 == 3 && rank(0x1555_5555) >> 30 == 3);
 
 /// Finds the anchors of a chunk's sequences.
 pub struct AnchorScan {
@@ -175,7 +176,8 @@ impl AnchorScan {
             for (lane, slot) in (0..LANES as u32).zip(ranks) {
                 let ahead = (low >> (2 * lane) | high << 1 << (31 - 2 * lane)) & mask(ANCHOR_BASES) as u32;
                 let back = (first << (2 * lane) | second >> 1 >> (31 - 2 * lane)) >> 2;
-                *slot = rank(ahead.min(back)) & !PLACE_MASK | ((index * LANES) as u32 | lane) & PLACE_MASK;
+                *slot =
+                    rank(ahead).min(rank(back)) & !PLACE_MASK | ((index * LANES) as u32 | lane) & PLACE_MASK;
             }
             // Otherwise the compiler takes its lanes from different words, and scatters the results.
             std::hint::black_box(());
