@@ -41,4 +41,5 @@ I expected the guess of a mapper's output to need the bases too. It does not: th
 ## Limits
 
 - Before an upload, nobody knows how far it will shrink. So the room that is asked for at the door is that of plain parts, and the rest is given back at the acknowledgement.
+- A client that is written to do so can list compressed parts with acknowledgements that have no contents. Its own job then has no sum checked, and too little time, room and credit.
 - The ledger's bound on lists does not count these sizes. They at most double what a list of parts takes.

@@ -20,12 +20,15 @@ mod retry;
 mod standstill;
 mod sybils;
 mod takeover;
+mod unpacked;
 
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
-use assay_ledger::{AccountId, Admin, AuditPolicy, Command, Job, Ledger, Outcome, Submission, Upload};
+use assay_ledger::{
+    AccountId, Action, Admin, AuditPolicy, Command, Job, Ledger, Order, Outcome, Submission, Upload,
+};
 use assay_protocol::{
     Answer, AttemptId, AttemptKind, Build, Commitment, Finding, INLINE_PIECES_MAX, Peer, TableAck,
     TableLocation,
@@ -114,14 +117,25 @@ impl Fixture {
     }
 
     fn new(pipeline: Pipeline) -> Self {
+        Self::unpacking(pipeline, PART_BYTES)
+    }
+
+    /// Each of its parts has this unpacked size.
+    fn unpacking(pipeline: Pipeline, unpacked_bytes: u64) -> Self {
         let mut ledger = Ledger::default();
         let start = TermStart { term: 1, predecessors: Vec::new(), seed: [0; 32], unix_time: 1000 };
         let mut state = State::new(&start, &ledger);
         let upload = upload(&pipeline);
-        let parts = vec![PieceRef { hash: Hash([0; 32]), bytes: PART_BYTES }; pipeline.parts as usize];
+        let part = PieceRef { hash: Hash([0; 32]), bytes: PART_BYTES };
+        let (parts, action) =
+            (vec![part; pipeline.parts as usize], Action::NoteUnpacked(JOB, vec![(part, unpacked_bytes)]));
+        let note =
+            Order { token: Hash([0; 32]), request: Hash([0; 32]), edits_seen: 0, is_tagged: true, action };
         let audits = AuditPolicy::Fixed(0.0);
         let submission = Submission::bare(JOB, pipeline, parts, audits);
-        for command in [Command::Open(upload.into()), Command::Submit(submission.into())] {
+        for command in
+            [Command::Open(upload.into()), Command::Order(note.into()), Command::Submit(submission.into())]
+        {
             ledger.apply(command, &mut Vec::new());
         }
         let job = ledger.job(JOB).expect("the pipeline is valid").clone();

@@ -4,11 +4,13 @@ use std::{fs, time::Duration};
 
 use assay_api::{
     Cause, Problem,
-    notary::{PART_BYTES_MAX, attachment_path, bearer, file_path, files_path, import_path, part_path},
+    notary::{
+        PART_BYTES_MAX, WITH_CONTENTS, attachment_path, bearer, file_path, files_path, import_path, part_path,
+    },
 };
-use assay_commitment::PieceRef;
+use assay_commitment::{PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
+use assay_protocol::{Access, ClientCapability, StorageAck, StorageState, ToRunner};
 use assay_store::Kind;
 use futures::{StreamExt, stream};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -326,4 +328,31 @@ async fn a_notary_does_not_start_on_the_store_of_another() {
     assert!(refusal.contains("another notary keeps its store"), "{refusal}");
     std::fs::remove_file(second).unwrap();
     grid.launch_notary(1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_parts_contents_are_signed_for_whoever_asks_also_once_its_tallies_are_lost() {
+    let grid = Grid::start(1).await;
+    let part = [toy::COMPRESSED, &parts(1, 1000)[0]].concat();
+    let refused = grid.upload(0, &part).await.unwrap_err();
+    assert!(refused.message.contains(WITH_CONTENTS) && !is_saved(&grid, 0, PieceRef::of(&part)).await);
+
+    let path = part_path(grid.job, PieceRef::of(&part)) + WITH_CONTENTS;
+    for (method, are_tallies_lost) in [
+        (Method::PUT, false),
+        (Method::GET, false),
+        (Method::GET, true),
+        (Method::POST, false),
+        (Method::POST, true),
+    ] {
+        if are_tallies_lost {
+            grid.files(0, "tally").iter().try_for_each(fs::remove_file).unwrap();
+        }
+        let body = if method == Method::PUT { part.clone() } else { Vec::new() };
+        let reply = grid.request(0, method, &path, Access::Upload).body(body).send().await.unwrap();
+        let mut ack: Signed<StorageAck> = reply.json().await.unwrap();
+        assert_eq!(ack.verify(ack.signer).unwrap().contents, Some(toy::contents(&part)));
+        ack.body.contents = None;
+        assert!(ack.verify(ack.signer).is_err(), "the signature does not cover them");
+    }
 }

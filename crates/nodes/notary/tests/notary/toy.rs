@@ -10,7 +10,9 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
+use assay_dataflow::{
+    ContentSum, Edge, Extra, PartContents, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId,
+};
 use assay_program::{
     Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Seal, Sink, Tallied, Tally,
     TallyKey, Workspace, in_order,
@@ -102,6 +104,14 @@ fn read(pieces: &[Piece]) -> Result<Vec<u8>, Fault> {
     if bytes.contains(&0) { Err(Fault::Rejected("a zero".into())) } else { Ok(bytes) }
 }
 
+/// A part that begins with this counts as compressed to a tenth.
+pub const COMPRESSED: &[u8] = b"compressed";
+
+pub fn contents(part: &[u8]) -> PartContents {
+    let unpacked_bytes = part.len() as u64 * if part.starts_with(COMPRESSED) { 10 } else { 1 };
+    PartContents { unpacked_bytes, sum: ContentSum(part.iter().map(|&byte| u128::from(byte)).sum()) }
+}
+
 fn output(stage: u8, input: Vec<u8>) -> Vec<Vec<u8>> {
     match stage {
         0 => deal(&input),
@@ -151,6 +161,18 @@ impl Program for Toy {
 impl Seal for Toy {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         Ok(deal(&read(std::slice::from_ref(part))?).iter().map(|bytes| tally(key, bytes)).collect())
+    }
+
+    fn sums_contents(&self) -> bool {
+        true
+    }
+
+    fn examine_part(
+        &self,
+        key: &TallyKey,
+        part: &Piece,
+    ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
+        Ok((self.tally_part(key, part)?, Some(contents(&part.to_bytes()?))))
     }
 
     fn tally_output(
