@@ -1,11 +1,15 @@
 //! A client that rewrites its parts between parsing and sending is held to what it has parsed.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
 
 use assay_client::{InputSource, JobRequest, ProgressBar, ReadOptions, TidewaterPlanner};
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, TaskId};
-use assay_lab::waiting::block_on;
+use assay_lab::waiting::{block_on, until};
 use assay_program::{
     Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
     collect_parts, in_order,
@@ -58,8 +62,25 @@ fn varint(bytes: &mut &[u8]) -> usize {
     if byte < 128 { byte } else { byte - 128 + (varint(bytes) << 7) }
 }
 
-/// The k-mer program, but it sorts and flips its sequences into bins, and then has this done to those.
-struct Regrouping(Bug, Option<Arc<dyn Program>>);
+/// The k-mer program, but it sorts and flips its sequences into bins, and then has a bug change those.
+#[derive(Clone)]
+struct Regrouping {
+    bug: Bug,
+    loaded: Option<Arc<dyn Program>>,
+    /// The input does not end while this is locked.
+    end: Arc<Mutex<()>>,
+}
+
+impl Regrouping {
+    fn with(bug: Bug) -> Self {
+        Self { bug, loaded: None, end: Arc::default() }
+    }
+
+    fn submit(&self, cluster: &Cluster, request: &JobRequest) -> anyhow::Result<JobId> {
+        Ok(block_on(cluster.client().submit(request, self, &ProgressBar::hidden()))?.0)
+    }
+}
+
 type Bug = fn(&mut Vec<Vec<Sequence>>);
 
 impl Catalog for Regrouping {
@@ -68,7 +89,7 @@ impl Catalog for Regrouping {
     }
 
     fn load(&self, pipeline: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
-        Ok(Arc::new(Self(self.0, Some(assay_tidewater::load(pipeline)?))))
+        Ok(Arc::new(Self { loaded: Some(assay_tidewater::load(pipeline)?), ..self.clone() }))
     }
 }
 
@@ -80,17 +101,19 @@ impl Program for Regrouping {
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         let (mut read, mut bins) = (Vec::new(), vec![Vec::new(); 4]);
-        let parts =
-            collect_parts(|emit| self.1.as_ref().unwrap().cut(files, cutting, emit).map(|it| read = it))?;
+        let parts = collect_parts(|emit| {
+            self.loaded.as_ref().unwrap().cut(files, cutting, emit).map(|it| read = it)
+        })?;
         for mut sequence in parts.iter().flat_map(|part| Sequence::of_part(part)).rev() {
             if !sequence.is_continued && sequence.bases[1] < 2 {
                 sequence.flip();
             }
             bins[usize::from(sequence.bases[0])].push(sequence);
         }
-        self.0(&mut bins);
+        (self.bug)(&mut bins);
         let mut parts = bins.iter().map(|bin| bin.iter().flat_map(Sequence::as_chunk).collect());
         parts.try_for_each(in_order(emit)).map_err(CutError::Emit)?;
+        drop(self.end.lock());
         Ok(read)
     }
 
@@ -138,7 +161,7 @@ fn request(reads: &Reads, key: &str) -> JobRequest {
 }
 
 fn submit(cluster: &Cluster, request: &JobRequest, bug: Bug) -> anyhow::Result<JobId> {
-    Ok(block_on(cluster.client().submit(request, &Regrouping(bug, None), &ProgressBar::hidden()))?.0)
+    Regrouping::with(bug).submit(cluster, request)
 }
 
 #[track_caller]
@@ -178,7 +201,7 @@ fn no_such_bug_lets_a_source_finish() {
         block_on(client.add_source(
             (job, 0),
             (&input, OPTIONS),
-            &Regrouping(bug, None),
+            &Regrouping::with(bug),
             &ProgressBar::hidden(),
         ))
     };
@@ -191,4 +214,56 @@ fn no_such_bug_lets_a_source_finish() {
     add(|bins| bins[0].reverse()).expect("it has the same reads, in other parts");
     close().unwrap();
     reads.expect_result(&cluster, job);
+}
+
+#[test]
+fn what_mappers_have_made_of_a_refused_uploads_parts_is_not_counted() {
+    let (cluster, reads) = (cluster("--workers 2"), reads_with_a_long_one());
+    let (request, client) = (request(&reads, "same"), Regrouping::with(|bins| bins[0][0].bases[10] ^= 1));
+    let fetched_bytes =
+        || intake::counters(&cluster, "assay_notary_to_workers_bytes_total").iter().sum::<u64>();
+    thread::scope(|scope| {
+        let unended = client.end.lock().unwrap();
+        let submitting = scope.spawn(|| client.submit(&cluster, &request));
+        until("mappers to begin", Duration::from_secs(300), || Ok((fetched_bytes() > 0).then_some(())))
+            .unwrap();
+        drop(unended);
+        assert_caught("a wrong base", submitting.join().unwrap());
+    });
+    reads.expect_result(&cluster, submit(&cluster, &request, NO_BUG).unwrap());
+}
+
+#[test]
+fn files_beside_a_dataset_are_checked_too() {
+    let (cluster, kept, added) = (cluster("--workers 2"), Reads::new("1M", 2), reads_with_a_long_one());
+    let dataset = kept.expect_result(&cluster, kept.submit(&cluster, "--keep-input")).dataset.unwrap();
+    let datasets = vec![block_on(cluster.client().dataset(&dataset.to_string())).unwrap()];
+    let request = JobRequest { datasets, ..request(&added, "both") };
+    for (name, bug) in BUGS {
+        assert_caught(name, submit(&cluster, &request, bug));
+    }
+    let both = Reads { root: assay().reference([&kept.file, &added.file]).unwrap(), ..added };
+    both.expect_result(&cluster, submit(&cluster, &request, NO_BUG).unwrap());
+}
+
+/// By its parts' lengths, the job's limit on k-mers would be below what it has, and every honest worker would refuse it.
+#[test]
+fn amplicons_that_compress_tenfold_are_counted_at_two_values_of_k() {
+    let (cluster, reads) = (cluster("--workers 2"), Reads::new("1M", 3));
+    let text = fs::read_to_string(&reads.file).unwrap();
+    let amplicons = Vec::from_iter(text.lines().skip(1).step_by(4).take(5));
+    let read = |number: usize| format!(">{number}\n{}\n", amplicons[number % 5]);
+    fs::write(&reads.file, String::from_iter((0..100_000).map(read))).unwrap();
+    let root_at = |k: &str| assay().reference(reads.args(&format!("--k {k}"))).unwrap();
+
+    let status = cluster.wait(reads.submit(&cluster, "--keep-input --k 31")).unwrap();
+    assert_eq!(status.root, Some(root_at("31")), "{status:?}");
+    let id = status.dataset.unwrap();
+    let contents = block_on(cluster.client().dataset(&id.to_string())).unwrap();
+    let unpacked_bytes: u64 = contents.unpacked_bytes.iter().sum();
+    assert!(unpacked_bytes >= 15_000_000 / 4 && unpacked_bytes > 10 * contents.dataset.bytes, "{contents:?}");
+
+    let again = cluster.wait(cluster.submit(["--k", "15", &format!("dataset:{id}")]).unwrap()).unwrap();
+    assert_eq!(again.root, Some(root_at("15")), "{again:?}");
+    assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
 }
