@@ -19,7 +19,7 @@ The hash is XXH3-128 of the sequence's length and its lesser strand. A continuat
 | XXH3, added modulo 2^128 | It guards against faults, and a submitter may send any reads anyway. XOR would cancel a bin that is listed three times, or two equal reads that are both lost. |
 | The coordinator compares | The client could, with no signature. But the list that counts is the one in the request, after it has been arranged, and the same signature must carry [the part's size](unpacked-sizes.md). |
 | One signature, over more fields if the client asks | A second signed statement would need no asking, but doubles the seconds that a coordinator spends on 36,000 acknowledgements. A client of 0.8.0 drops fields that it does not know, which would break the signature. |
-| Kept in the part's tallies, as 24 more bytes | An object of its own costs each part another synced write. Decoding again at each question would make a resumed upload cost the notaries as much as the first. A part whose sum is lost, or that 0.8.0 took in, is tallied again. |
+| Kept in the part's tallies, as 24 more bytes | An object of its own costs each part another synced write. Decoding again at each question would make a resumed upload cost the notaries as much as the first. A part whose sum is lost, or that 0.8.0 took in, is decoded again. |
 | A mismatch keeps the upload | Giving it up would also mend a wrong sum at a notary, but costs a day's upload for one bad sector. The refusal says to give it up if a second run fails too. |
 
 A dataset was checked when it was uploaded, so a job that adds files to one sums only the files. Imports are cut by notaries, in order, and have no sum.
@@ -44,6 +44,9 @@ The second reverses a whole chunk with vector instructions, and then only picks 
 
 `tests/cluster/contents.rs` gives the real client a program that bins and flips its sequences, and then makes one mistake: a dropped read, a lost bin, a doubled bin, one read in place of another, a wrong base, a flipped continuation, or a lost label.
 A real grid refuses all seven, for a submission and for a source. The run with no mistake then resumes the same upload, has no part tallied again, and gives the reference's root.
+Two more tests plant them in files beside a dataset, and in an upload whose mappers have begun on the wrong parts.
+
+At first only the tally gave a sum. The lab's grids without seals tally nothing, so they refused every upload, which the tests of liars showed. Those now decode for the sum alone.
 
 ## Repeated commands
 

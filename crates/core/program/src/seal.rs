@@ -17,19 +17,19 @@ pub trait Seal: Send + Sync {
     /// whichever task reads this part.
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
 
-    /// Whether [`examine_part`](Self::examine_part) gives a part's contents, and [cutting](crate::Program::cut) gives the
-    /// [sum](crate::InputSummary::content_sum) that those must have together. A program that reorders or recodes its records needs this.
-    fn sums_contents(&self) -> bool {
-        false
+    /// What a part holds, if [cutting](crate::Program::cut) gives the [sum](crate::InputSummary::content_sum) that all parts must have
+    /// together. A program that reorders or recodes its records needs this.
+    fn contents_of(&self, _part: &Piece) -> Result<Option<PartContents>, Fault> {
+        Ok(None)
     }
 
-    /// [`tally_part`](Self::tally_part), and what the same decoding shows the part to hold.
+    /// [`tally_part`](Self::tally_part), and [`contents_of`](Self::contents_of). A program can save a decoding here.
     fn examine_part(
         &self,
         key: &TallyKey,
         part: &Piece,
     ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
-        Ok((self.tally_part(key, part)?, None))
+        Ok((self.tally_part(key, part)?, self.contents_of(part)?))
     }
 
     /// Whether the tallies of a part for a stage of `n * m` tasks, added up `m` at a time, are those for a stage of

@@ -21,7 +21,7 @@ pub struct InputSummary {
     /// format before 8.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fingerprints: Vec<Fingerprint>,
-    /// What the parts must add up to, if the program [sums them](crate::Seal::sums_contents). It depends on how the file was cut, so only
+    /// What the parts must add up to, if the program [sums them](crate::Seal::contents_of). It depends on how the file was cut, so only
     /// the machine that did that has it.
     #[serde(skip)]
     pub content_sum: ContentSum,

@@ -134,30 +134,38 @@ impl Notary {
             ProofMethod::NotaryRun | ProofMethod::FullAudit(_) | ProofMethod::JointSeal => false,
         };
         if !is_tallied {
-            return Ok(None);
+            return self.decode_contents(job, draft, part.clone()).await;
         }
         Ok(self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?.1)
     }
 
-    /// The contents of an open upload's saved part, if its program sums them. If they were not kept, the part is tallied again.
+    /// The contents of an open upload's saved part, if its program sums them. If they were not kept, the part is decoded again.
     pub async fn contents_of_saved(&self, job: JobId, part: PieceRef) -> Result<Option<PartContents>, Error> {
         let draft = match self.open_upload(job).await {
             // They serve only to close an upload.
             Err(Error::Phase { .. }) => return Ok(None),
             upload => upload?.draft,
         };
-        // A user's program sums nothing, and cannot be loaded until its modules have come.
-        if !draft.program.attachments.is_empty()
-            || !self.program(job, &draft).await?.seal().is_some_and(Seal::sums_contents)
-        {
-            return Ok(None);
-        }
         let (keys, subject) = (self.tally_keys(job, 0)?, subject_of(&draft, part));
         let stored = self.store.find(Kind::Tally.key(job, keys.name(subject))).await;
         match stored.and_then(|stored| keys.decrypt_contents(subject, &stored)) {
             Some(contents) => Ok(Some(contents)),
-            None => self.tally_at_intake(job, &draft, &self.open_input(job, part).await?).await,
+            None => self.decode_contents(job, &draft, self.open_input(job, part).await?).await,
         }
+    }
+
+    /// A user's program sums nothing, and cannot be loaded until its modules have come.
+    async fn decode_contents(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        part: Piece,
+    ) -> Result<Option<PartContents>, Error> {
+        if !draft.program.attachments.is_empty() {
+            return Ok(None);
+        }
+        let program = self.program(job, draft).await?;
+        self.compute(job, move || Ok(program.seal().map_or(Ok(None), |seal| seal.contents_of(&part))?)).await
     }
 
     /// Tallies a part, and saves what it implies and holds.

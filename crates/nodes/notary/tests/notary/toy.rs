@@ -163,16 +163,8 @@ impl Seal for Toy {
         Ok(deal(&read(std::slice::from_ref(part))?).iter().map(|bytes| tally(key, bytes)).collect())
     }
 
-    fn sums_contents(&self) -> bool {
-        true
-    }
-
-    fn examine_part(
-        &self,
-        key: &TallyKey,
-        part: &Piece,
-    ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
-        Ok((self.tally_part(key, part)?, Some(contents(&part.to_bytes()?))))
+    fn contents_of(&self, part: &Piece) -> Result<Option<PartContents>, Fault> {
+        Ok(Some(contents(&part.to_bytes()?)))
     }
 
     fn tally_output(

@@ -6,14 +6,44 @@
 //!
 //! Notaries keep these sums with an upload's parts, and sign them, so the hash must not change. See `journal/content-sums.md`.
 
-use assay_dataflow::ContentSum;
+use assay_commitment::Piece;
+use assay_dataflow::{ContentSum, PartContents};
+use assay_program::Fault;
 use twox_hash::XxHash3_128;
 
-use super::part::CHUNK_BASES;
-use crate::{cpu, kmer::dna::reverse_complement};
+use super::{
+    part::{CHUNK_BASES, ReadChunk},
+    require,
+};
+use crate::{cpu, kmer::dna::reverse_complement, plan::BASES_PER_BYTE};
 
 const WORD_BASES: usize = 32;
 const CHUNK_WORDS: usize = CHUNK_BASES / WORD_BASES;
+/// As many as the longest plain part can hold. So no coded part takes a notary longer than that one, or fits no mapper.
+const PART_BASES_MAX: u64 = (128 << 20) * BASES_PER_BYTE;
+
+/// What a notary has decoded of a part so far.
+#[derive(Default)]
+pub struct PartSum {
+    bases: u64,
+    sum: ContentSum,
+}
+
+impl PartSum {
+    /// Adds a chunk that has not been narrowed.
+    pub fn add(&mut self, chunk: &ReadChunk) -> Result<(), Fault> {
+        self.bases += chunk.lengths.iter().sum::<usize>() as u64;
+        self.sum += chunk.content_sum();
+        require(self.bases <= PART_BASES_MAX, "the part unpacks to over 128 MiB")
+    }
+
+    pub fn finish(self, part: &Piece) -> PartContents {
+        PartContents {
+            unpacked_bytes: self.bases.div_ceil(BASES_PER_BYTE).max(part.name().bytes),
+            sum: self.sum,
+        }
+    }
+}
 
 /// The sum over a chunk's sequences, which are `packed` end to end. `is_continued` is about the first.
 pub fn sum_of(packed: &[u8], lengths: &[usize], mut is_continued: bool) -> ContentSum {
@@ -130,6 +160,14 @@ mod tests {
             prop_assert_ne!(honest, sum(&bases, !is_continued));
             prop_assert!(bases == flipped(&bases) || sum(&bases, true) != sum(&flipped(&bases), true));
         }
+    }
+
+    #[test]
+    fn a_part_may_unpack_to_as_much_as_the_longest_plain_one_and_no_more() {
+        let mut chunk = ReadChunk::default();
+        (chunk.packed, chunk.lengths) = (vec![0; 10], vec![40]);
+        let mut seen = PartSum { bases: PART_BASES_MAX - 40, ..PartSum::default() };
+        assert!(seen.add(&chunk).is_ok() && seen.add(&chunk).is_err());
     }
 
     #[test]

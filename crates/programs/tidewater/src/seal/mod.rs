@@ -27,7 +27,7 @@ use std::{
 };
 
 use assay_commitment::Piece;
-use assay_dataflow::{ContentSum, PartContents, TaskId};
+use assay_dataflow::{PartContents, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
 use self::{
@@ -39,14 +39,17 @@ use crate::{
         block::{BlockReader, DecodedBlock, KmerClass},
         digest::Digest,
         frame::at_end,
-        malformed, require,
+        malformed,
+        part::ReadChunk,
+        require,
+        sequence_sum::PartSum,
         shard::ShardHeader,
         spectrum::Spectrum,
         super_kmers,
     },
     job::{KmerJob, Witnesses},
     kmer::Geometry,
-    plan::{BASES_PER_BYTE, GRAPH, SHUFFLE},
+    plan::{GRAPH, SHUFFLE},
     stage::{
         count,
         graph::{DIGEST_PIECE, Digester, SHARD_PIECE, WITNESS_PIECE},
@@ -57,16 +60,18 @@ use crate::{
 /// Each item of a tally has a kind, which for a k-mer is its bucket. Lines of the spectrum get a kind that no bucket
 /// has.
 const SPECTRUM_KIND: u64 = u64::MAX;
-/// As many as the longest plain part can hold. So no coded part takes a notary longer than that one, or fits no mapper.
-const PART_BASES_MAX: u64 = (128 << 20) * BASES_PER_BYTE;
 
 impl Seal for KmerJob {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         Ok(self.examine_part(key, part)?.0)
     }
 
-    fn sums_contents(&self) -> bool {
-        true
+    fn contents_of(&self, part: &Piece) -> Result<Option<PartContents>, Fault> {
+        let (mut reader, mut chunk, mut seen) = (part.reader(), ReadChunk::default(), PartSum::default());
+        while chunk.read_whole(&mut reader, self.packing)? {
+            seen.add(&chunk)?;
+        }
+        Ok(Some(seen.finish(part)))
     }
 
     fn examine_part(
@@ -74,24 +79,19 @@ impl Seal for KmerJob {
         key: &TallyKey,
         part: &Piece,
     ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
-        let (mut bases, mut sum) = (0, ContentSum::default());
+        let mut seen = PartSum::default();
         let mut tallier = SuperKmerTallier::new(key, self.reducers(), self.geometry);
         count::scan(
             self,
             part,
-            |chunk| {
-                bases += chunk.lengths.iter().sum::<usize>() as u64;
-                sum += chunk.content_sum();
-                require(bases <= PART_BASES_MAX, "the part unpacks to over 128 MiB")
-            },
+            |chunk| seen.add(chunk),
             #[inline(always)]
             |super_kmer, weight| {
                 tallier.add(super_kmer, weight);
                 Ok(())
             },
         )?;
-        let unpacked_bytes = bases.div_ceil(BASES_PER_BYTE).max(part.name().bytes);
-        Ok((tallier.finish(), Some(PartContents { unpacked_bytes, sum })))
+        Ok((tallier.finish(), Some(seen.finish(part))))
     }
 
     /// A reducer has a range of buckets, and the ranges of `n` reducers are unions of those of `n * m`.
