@@ -2,10 +2,13 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Seek, SeekFrom, Write},
-    path::PathBuf,
-    sync::Arc,
+    io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
 };
+
+use assay_commitment::{Extent, Piece};
+use tempfile::TempPath;
 
 /// Bytes of disk, which the host takes back when this is dropped.
 type Lease = Box<dyn Send>;
@@ -42,6 +45,46 @@ impl Scratch {
     /// Makes an empty file.
     pub fn file(&self) -> io::Result<ScratchFile> {
         Ok(ScratchFile { file: tempfile::tempfile_in(&self.dir)?, scratch: self.clone(), leases: Vec::new() })
+    }
+
+    /// Begins a piece that may be larger than memory. Its file has a name, so the host must clear the folder after a crash.
+    pub fn piece(&self) -> io::Result<ScratchPiece> {
+        let (file, path) = tempfile::NamedTempFile::new_in(&self.dir)?.into_parts();
+        let file = ScratchFile { file, scratch: self.clone(), leases: Vec::new() };
+        Ok(ScratchPiece { file: BufWriter::with_capacity(PIECE_BLOCK_BYTES, file), path })
+    }
+}
+
+const PIECE_BLOCK_BYTES: usize = 256 << 10;
+
+/// A piece that is being written to a temporary file.
+pub struct ScratchPiece {
+    file: BufWriter<ScratchFile>,
+    path: TempPath,
+}
+
+impl ScratchPiece {
+    /// Adds to its end.
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)
+    }
+
+    /// The file and its share of the quota last as long as the piece.
+    pub fn finish(self) -> io::Result<Piece> {
+        let ScratchFile { mut file, leases, .. } = self.file.into_inner()?;
+        let leased = LeasedPath { path: self.path, _leases: Mutex::new(leases) };
+        Piece::from_file(Extent::start_of(leased), file.stream_position()?)
+    }
+}
+
+struct LeasedPath {
+    path: TempPath,
+    _leases: Mutex<Vec<Lease>>,
+}
+
+impl AsRef<Path> for LeasedPath {
+    fn as_ref(&self) -> &Path {
+        &self.path
     }
 }
 

@@ -4,12 +4,13 @@
 //!
 //! The arguments are the bases of the whole job (these are 20 TB of FASTQ), how many of its 2,097,152 buckets to
 //! run, each task's memory, the mappers (2,000), and the reads (`genome`). The slice is one reducer with its graph tasks.
+//! Beside a graph task stand the bytes of its shard, and beside a seal those that a notary fetches.
 
-use std::{env, error::Error, thread, time::Instant};
+use std::{env, error::Error, thread, time::UNIX_EPOCH};
 
-use assay_commitment::Piece;
-use assay_dataflow::TaskId;
-use assay_program::{Scratch, TallyKey, Workspace};
+use assay_commitment::{Piece, PieceTable};
+use assay_dataflow::{Pipeline, TaskId};
+use assay_program::{Fault, Scratch, TallyKey, Workspace};
 use assay_tidewater::{Params, lab, load, plan};
 
 const BUCKETS: u32 = 1 << 21;
@@ -29,8 +30,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     let widths = plan::Overrides { mappers: Some(mappers as u32), reducers, graph_tasks: reducers };
     let draft = plan::draft(Params::default(), job_bases, plan::FleetSize::default(), widths);
     let pipeline = plan::finish(&draft.pipeline, widths, &vec![job_bases / 4 / mappers; mappers as usize]);
-    let program = load(&pipeline)?;
-    let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
     let memory_bytes = (*optional.first().unwrap_or(&512) as usize) << 20;
     let workspace = Workspace { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
 
@@ -41,20 +40,24 @@ fn main() -> Result<(), Box<dyn Error>> {
         thread::available_parallelism()?.get(),
     )?;
     let mut costs = vec![("count", 0.0, inputs.iter().map(|piece| piece.name().bytes).sum())];
-    for (stage, name) in [(1, "shuffle"), (2, "graph")] {
-        let task = TaskId::new(stage, 0);
-        let (mut output, start) = (vec![Vec::new(); pipeline.pieces(task) as usize], Instant::now());
-        program.run(task, &inputs, &mut output, &workspace)?;
-        costs.push((name, start.elapsed().as_secs_f64(), output.iter().map(|it| it.len() as u64).sum()));
-        inputs = output.into_iter().map(Piece::from_bytes).collect();
+    let (table, seconds) = run(&pipeline, 1, &inputs, &workspace)?;
+    costs.push(("shuffle", seconds, table[0].name().bytes));
+    // Without its second piece for a witness, a graph task writes a plain one.
+    let mut plain = pipeline.clone();
+    plain.stages[2].extras.pop();
+    for (pipeline, name) in [(&plain, "graph, plain"), (&pipeline, "graph")] {
+        let (seconds, program);
+        ((inputs, seconds), program) = (run(pipeline, 2, &table, &workspace)?, load(pipeline)?);
+        let (seal, start) = (program.seal().ok_or("no seal")?, busy_seconds());
+        seal.tally_jointly(&TallyKey::new([7; 16]), TaskId::new(1, 0), &mut inputs, &workspace)?;
+        let names = PieceTable(inputs.iter().map(Piece::name).collect());
+        let restored = seal.restored_piece(&names).map_or(0, |at| names.0[at as usize].bytes);
+        costs.push((name, seconds, names.0[1].bytes));
+        costs.push(("  seal", busy_seconds() - start, names.bytes() - restored));
     }
-    let start = Instant::now();
-    seal.tally_jointly(&key, TaskId::new(1, 0), &inputs, &workspace)?;
-    let [digest, shard, witness] = &inputs[..] else { return Err("a graph task writes three pieces".into()) };
-    costs.push(("  seal", start.elapsed().as_secs_f64(), shard.name().bytes + witness.name().bytes));
 
     // A digest starts with its spectrum, whose k-mers tell how many bases the slice stands for.
-    let lines = lab::spectrum_of(&digest.to_bytes()?)?;
+    let lines = lab::spectrum_of(&inputs[0].to_bytes()?)?;
     let sum = |weight: fn(u64) -> u64| {
         lines.iter().map(|&(count, kmers)| (weight(count) * kmers) as f64).sum::<f64>()
     };
@@ -72,10 +75,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     for &(what, seconds, bytes) in &costs {
         println!("{what:<16}{:>7.2} ns {:>7.4} bytes a base", 1e9 * seconds / bases, bytes as f64 / bases);
     }
-    println!(
-        "{:.3} bytes a weak k-mer, {:.3} a solid one",
-        witness.name().bytes as f64 / weak,
-        shard.name().bytes as f64 / solid
-    );
     Ok(())
+}
+
+/// The output of a stage's first task, and the seconds that it took.
+fn run(pipeline: &Pipeline, stage: u8, inputs: &[Piece], workspace: &Workspace) -> Result<(Vec<Piece>, f64), Fault> {
+    let task = TaskId::new(stage, 0);
+    let (mut output, start) = (vec![Vec::new(); pipeline.pieces(task) as usize], busy_seconds());
+    load(pipeline)?.run(task, inputs, &mut output, workspace)?;
+    let seconds = busy_seconds() - start;
+    Ok((output.into_iter().map(Piece::from_bytes).collect(), seconds))
+}
+
+/// This thread's time on a core, so that a busy machine changes little. Where Linux does not tell that, it is the time of day.
+fn busy_seconds() -> f64 {
+    let told = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let nanoseconds = told.split(' ').next().and_then(|it| it.parse::<f64>().ok());
+    nanoseconds.map_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(), |it| it / 1e9)
 }

@@ -66,8 +66,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         if spec.proof_method == ProofMethod::JointSeal {
             for reducer in (0..before.len() as u32).map(|index| TaskId::new(stage - 1, index)) {
                 let (_, members) = pipeline.sealed_tasks(reducer);
-                let pieces = outputs[members.start as usize..members.end as usize].concat();
-                timed(&mut sealing, || seal.tally_jointly(&key, reducer, &pieces, &workspace))?;
+                let mut pieces = outputs[members.start as usize..members.end as usize].concat();
+                timed(&mut sealing, || seal.tally_jointly(&key, reducer, &mut pieces, &workspace))?;
             }
             report("  seal, extra", sealing, extra);
         }

@@ -89,6 +89,11 @@ impl KmerJob {
         self.pipeline.consumer_stage(task.stage).is_none()
     }
 
+    /// Whether a graph task has a piece for a [packed witness](crate::format::packed).
+    pub fn may_pack(&self) -> bool {
+        plan::has_packed_witnesses(&self.pipeline)
+    }
+
     pub fn witnesses(&self) -> Witnesses {
         Witnesses::of(&self.pipeline)
     }

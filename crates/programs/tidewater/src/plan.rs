@@ -18,7 +18,7 @@ pub use self::{
     early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, early, head_start_s, mappers_ceiling},
     part_sizes::{PIPE_PART_BYTES_MIN, cutting, cutting_for_declared, cutting_for_source, part_bytes_min},
 };
-use crate::{ONE_K_VERSION, Params, job::Witnesses};
+use crate::{ONE_K_VERSION, Params, UNGROUPED_VERSION, job::Witnesses};
 
 /// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and
 /// a lost one is cheap. There are more than the minimum only if each piece still holds `PIECE_BASES_COMFORTABLE`. A holder
@@ -267,6 +267,9 @@ fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool)
     let mut ours =
         assemble(pipeline.program.clone(), pipeline.risk, [count.tasks, shuffle.tasks, graph.tasks], &[]);
     set_witnesses(&mut ours, Witnesses::of(pipeline));
+    if has_packed_witnesses(pipeline) {
+        allow_packed_witnesses(&mut ours);
+    }
     ours.stages.len() == pipeline.stages.len()
         && ours.stages.iter().zip(&pipeline.stages).all(|(ours, theirs)| are_alike(ours, theirs))
 }
@@ -286,6 +289,17 @@ pub(crate) fn set_witnesses(pipeline: &mut Pipeline, witnesses: Witnesses) {
     let is_joint = witnesses == Witnesses::OfGraphTasks;
     pipeline.stages[usize::from(GRAPH)].proof_method =
         if is_joint { ProofMethod::JointSeal } else { ProofMethod::Seal };
+}
+
+/// Gives each graph task a second piece for a witness, if the version and the seals allow that.
+pub(crate) fn allow_packed_witnesses(pipeline: &mut Pipeline) {
+    if pipeline.program.version > UNGROUPED_VERSION && Witnesses::of(pipeline) == Witnesses::OfGraphTasks {
+        pipeline.stages[usize::from(GRAPH)].extras.push(Extra::Witness);
+    }
+}
+
+pub(crate) fn has_packed_witnesses(pipeline: &Pipeline) -> bool {
+    pipeline.stage(GRAPH).extras.ends_with(&[Extra::Witness, Extra::Witness])
 }
 
 /// A whole number of graph tasks for each reducer, and no more than share a seal. Seals of their own are many times slower.
@@ -347,5 +361,9 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
     let mut pipeline = Pipeline { program, parts, input_ends: Vec::new(), stages, risk };
     let is_joint = pipeline.program.version > ONE_K_VERSION && is_sealed_jointly(reducers, graph_tasks);
     set_witnesses(&mut pipeline, if is_joint { Witnesses::OfGraphTasks } else { Witnesses::OfReducers });
+    // A draft has no parts, and may yet be given an earlier version.
+    if parts > 0 {
+        allow_packed_witnesses(&mut pipeline);
+    }
     pipeline
 }

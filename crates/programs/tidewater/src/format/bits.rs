@@ -12,6 +12,17 @@ pub fn gap_bits(bound: u64, numbers: usize) -> u32 {
     (bound | 1).ilog2().saturating_sub((numbers | 1).ilog2() + 1)
 }
 
+/// A difference that may be negative, as a number that is small if the difference is.
+#[inline(always)]
+pub fn zigzag(step: u64) -> u64 {
+    step << 1 ^ ((step as i64) >> 63) as u64
+}
+
+#[inline(always)]
+pub fn unzigzag(code: u64) -> u64 {
+    code >> 1 ^ (code & 1).wrapping_neg()
+}
+
 /// Appends bits to a buffer.
 #[derive(Default)]
 pub struct BitWriter {

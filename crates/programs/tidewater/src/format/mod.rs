@@ -6,6 +6,7 @@
 //! | [`part`] | reads at two bits a base | the client, a mapper |
 //! | [`super_kmers`] | sorted, weighted super-k-mers | a mapper, a reducer |
 //! | [`block`] | counted k-mers, as paths | a reducer, a graph task; and the shards of the result |
+//! | [`packed`] | the same, as whole paths with entropy coding | a graph task, a notary |
 //! | [`spectrum`], [`digest`] | figures and hashes | a graph task, the summary |
 //!
 //! Decoders take hostile bytes. They hold one bounded frame at a time, do work in proportion to the bytes read,
@@ -15,6 +16,7 @@ pub mod bits;
 pub mod block;
 pub mod digest;
 pub mod frame;
+pub mod packed;
 pub mod part;
 mod quality;
 pub mod sequence_sum;
@@ -22,8 +24,9 @@ pub mod shape;
 pub mod shard;
 pub mod spectrum;
 pub mod super_kmers;
+mod symbols;
 pub mod text;
-mod variant;
+pub mod variant;
 
 use assay_program::Fault;
 

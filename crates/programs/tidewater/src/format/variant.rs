@@ -64,15 +64,32 @@ impl Flanks {
     pub fn saving(self, model: Self) -> i32 {
         let shared =
             (self.known[0] & model.known[0]).count_ones() + (self.known[1] & model.known[1]).count_ones();
-        let substitutions = self.substituted(model, 0).count_ones() + self.substituted(model, 1).count_ones();
+        let substitutions = self.substitutions(model);
         let saving = shared as i32 - (substitutions * (SUBSTITUTION_BITS + 1)) as i32;
         std::hint::select_unpredictable((substitutions as usize) < SUBSTITUTIONS.len(), saving, -1)
+    }
+
+    #[inline(always)]
+    pub fn substitutions(self, model: Self) -> u32 {
+        self.substituted(model, 0).count_ones() + self.substituted(model, 1).count_ones()
+    }
+
+    /// The bits of each flank that differ, where both have bases.
+    #[inline(always)]
+    pub fn changes(self, model: Self) -> [u64; 2] {
+        [0, 1].map(|side| (self.bases[side] ^ model.bases[side]) & self.known[side] & model.known[side])
+    }
+
+    /// The same path with these bits flipped.
+    #[inline(always)]
+    pub fn changed(self, changes: [u64; 2]) -> Self {
+        Self { bases: [0, 1].map(|side| self.bases[side] ^ changes[side] & self.known[side]), ..self }
     }
 
     /// The low bit of each base that differs.
     #[inline(always)]
     fn substituted(self, model: Self, side: usize) -> u64 {
-        let differs = (self.bases[side] ^ model.bases[side]) & self.known[side] & model.known[side];
+        let differs = self.changes(model)[side];
         (differs | differs >> 1) & LOW_BITS
     }
 
@@ -87,9 +104,15 @@ impl Flanks {
 /// Writes how `path` differs from `model`. Its [`saving`](Flanks::saving) must not be negative.
 #[inline(always)]
 pub fn put(bits: &mut BitWriter, path: Flanks, model: Flanks) {
+    bits.put_unary(SUBSTITUTIONS_CODE[path.substitutions(model) as usize]);
+    put_changes(bits, path, model);
+}
+
+/// The same without the number of substitutions.
+#[inline(always)]
+pub fn put_changes(bits: &mut BitWriter, path: Flanks, model: Flanks) {
     // Forty bits on each side, of which every second is used, interleave into one word.
     let mut substituted = path.substituted(model, 0) | path.substituted(model, 1) << 1;
-    bits.put_unary(SUBSTITUTIONS_CODE[substituted.count_ones() as usize]);
     while substituted != 0 {
         let at = substituted.trailing_zeros();
         let side = at as usize % 2;
@@ -111,13 +134,25 @@ pub fn get(
     model: SuperKmer,
     geometry: Geometry,
 ) -> Result<(), Fault> {
-    let (shape, model) = (Flanks::of(*path, geometry), Flanks::of(model, geometry));
     let substitutions = usize::try_from(bits.get_unary()).ok().and_then(|code| SUBSTITUTIONS.get(code));
-    let mut bases = model.bases;
+    let substitutions = *substitutions.ok_or_else(|| malformed("a variant has too many substitutions"))?;
+    get_changes(bits, path, Flanks::of(model, geometry), substitutions, geometry)
+}
+
+/// The same, if the number of substitutions is known.
+#[inline(always)]
+pub fn get_changes(
+    bits: &mut BitReader,
+    path: &mut SuperKmer,
+    model: Flanks,
+    substitutions: u32,
+    geometry: Geometry,
+) -> Result<(), Fault> {
+    let (shape, mut bases) = (Flanks::of(*path, geometry), model.bases);
     // Where the next one may be: within both paths, and after the last.
     let mut open =
         shape.known[0] & model.known[0] & LOW_BITS | (shape.known[1] & model.known[1] & LOW_BITS) << 1;
-    for _ in 0..*substitutions.ok_or_else(|| malformed("a variant has too many substitutions"))? {
+    for _ in 0..substitutions {
         let code = bits.get(SUBSTITUTION_BITS);
         let (at, change) = (code / 3, code % 3 + 1);
         require(open >> at & 1 == 1, "a substitution is out of place")?;

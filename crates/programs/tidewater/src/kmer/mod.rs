@@ -33,4 +33,4 @@ mod super_kmer;
 pub use lists::{CountedKmers, Paths, append};
 pub use minimizer::{BUCKETS, FLANK_MAX, Geometry};
 pub use scan::Scanner;
-pub use super_kmer::{Kmer, SPREAD, Side, SuperKmer};
+pub use super_kmer::{Kmer, SPREAD, Side, SuperKmer, rotated};

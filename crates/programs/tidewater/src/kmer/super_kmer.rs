@@ -124,8 +124,9 @@ impl Kmer {
     }
 }
 
+/// A window, with its last few `bases` moved to its start.
 #[inline(always)]
-fn rotated(window: u64, bases: u32, geometry: Geometry) -> u64 {
+pub fn rotated(window: u64, bases: u32, geometry: Geometry) -> u64 {
     window << (2 * bases) & mask(geometry.flank) | window >> (2 * (geometry.flank - bases))
 }
 
@@ -203,6 +204,17 @@ impl SuperKmer {
 
     pub fn kmers(self, geometry: Geometry) -> impl Iterator<Item = Kmer> {
         (0..self.len()).map(move |index| self.kmer(index, geometry))
+    }
+
+    /// Its longest parts whose k-mers have one count, each with that count.
+    #[inline(always)]
+    pub fn runs(self, counts: &[u64], geometry: Geometry) -> impl Iterator<Item = (Self, u64)> {
+        let mut start = 0;
+        counts.chunk_by(|one, next| one == next).map(move |run| {
+            let [first, last] = [start, start + run.len() as u32 - 1].map(|at| self.kmer(at, geometry));
+            start += run.len() as u32;
+            (Self::between(self.bucket, first, last, geometry), run[0])
+        })
     }
 
     /// Its k-mers, and then unspecified values. A fixed amount of vector work is faster than a loop of unpredictable

@@ -9,7 +9,7 @@
 //! spectrum.
 //!
 //! **A joint seal** reads no table. It tallies a reducer's shards and their [`witness`]es, which hold the weak k-mers, against the
-//! reads. `journal/joint-seal.md` has the argument.
+//! reads. `journal/joint-seal.md` has the argument. A [`packed`] witness holds the solid k-mers too, and the seal makes the shard from it.
 //!
 //! **The form.** Only one encoding of each multiset is accepted: the bytes that an honest task would write. [`form`]
 //! checks the blocks. Everything that follows from them (spectra, degrees, hashes) is computed again, and compared.
@@ -19,6 +19,7 @@ mod distinct;
 mod form;
 mod limits;
 mod links;
+mod packed;
 mod witness;
 
 use std::{
@@ -26,7 +27,7 @@ use std::{
     ops::Range,
 };
 
-use assay_commitment::Piece;
+use assay_commitment::{Piece, PieceTable};
 use assay_dataflow::{PartContents, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
@@ -52,7 +53,7 @@ use crate::{
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
-        graph::{DIGEST_PIECE, Digester, SHARD_PIECE, WITNESS_PIECE},
+        graph::{DIGEST_PIECE, Digester, PACKED_PIECE, SHARD_PIECE, WITNESS_PIECE},
         linker::LinkRule,
     },
 };
@@ -135,20 +136,28 @@ impl Seal for KmerJob {
         }
     }
 
+    fn restored_piece(&self, table: &PieceTable) -> Option<u32> {
+        table.0.get(PACKED_PIECE as usize).is_some_and(|packed| packed.bytes > 0).then_some(SHARD_PIECE)
+    }
+
     fn tally_jointly(
         &self,
         key: &TallyKey,
         task: TaskId,
-        outputs: &[Piece],
+        outputs: &mut [Piece],
         workspace: &Workspace,
     ) -> Result<Tally, Fault> {
         let is_joint = task.stage == SHUFFLE && self.witnesses() == Witnesses::OfGraphTasks;
         require(is_joint, "this stage has no joint seal")?;
-        let (members, pieces) = (self.pipeline.consumers(task), WITNESS_PIECE as usize + 1);
+        let (members, pieces) = (self.pipeline.consumers(task), self.pipeline.pieces(TaskId::new(GRAPH, 0)) as usize);
         require(outputs.len() == members.len() * pieces, "it has the wrong number of pieces")?;
         let (mut tallier, mut distinct) = (Tallier::new(key, 1), DistinctChecker::new());
         let mut weak_left = self.kmers_max();
-        for (member, output) in members.zip(outputs.chunks(pieces)) {
+        for (member, output) in members.zip(outputs.chunks_mut(pieces)) {
+            if self.restored_piece(&PieceTable(output.iter().map(Piece::name).collect())).is_some() {
+                packed::tally_and_restore(self, member.index, output, &mut tallier, workspace)?;
+                continue;
+            }
             let (buckets, mut spectrum) = (self.graph_buckets(member.index), Spectrum::default());
             let weak = output[WITNESS_PIECE as usize].reader();
             let weak = BlockReader::new(weak, buckets, self.params, KmerClass::Weak)?;
@@ -163,7 +172,7 @@ impl Seal for KmerJob {
             };
             let derived = self.check_own_shard(member.index, output, workspace, each)?;
             witness.finish(count)?;
-            check_digest(output, Digest { spectrum, ..derived })?;
+            check_digest(output, &Digest { spectrum, ..derived }.encode())?;
         }
         Ok(tallier.finish()[0])
     }
@@ -216,7 +225,7 @@ impl KmerJob {
         })?;
         derived.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
         tally_spectrum(&mut tallier, 0, &derived.spectrum);
-        check_digest(output, derived)?;
+        check_digest(output, &derived.encode())?;
         Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
     }
 
@@ -238,8 +247,8 @@ impl KmerJob {
     }
 }
 
-fn check_digest(output: &[Piece], derived: Digest) -> Result<(), Fault> {
-    let is_right = holds_exactly(output[DIGEST_PIECE as usize].reader(), &derived.encode())?;
+fn check_digest(output: &[Piece], derived: &[u8]) -> Result<(), Fault> {
+    let is_right = holds_exactly(output[DIGEST_PIECE as usize].reader(), derived)?;
     require(is_right, "its digest is not that of its shard")
 }
 

@@ -11,6 +11,7 @@ use assay_program::{Fault, Sink, Workspace};
 
 use super::{
     linker::{LinkRule, Linker},
+    packed_witness,
     slicer::{BucketSlice, SliceSink, Slicer},
     witness::WitnessWriter,
 };
@@ -32,6 +33,8 @@ use crate::{
 pub const DIGEST_PIECE: u32 = 0;
 pub const SHARD_PIECE: u32 = 1;
 pub const WITNESS_PIECE: u32 = 2;
+/// If a task [has this piece](KmerJob::may_pack), it writes either this or the one before.
+pub const PACKED_PIECE: u32 = 3;
 
 pub fn run(
     job: &KmerJob,
@@ -43,7 +46,13 @@ pub fn run(
     let has_witness = job.witnesses() == Witnesses::OfGraphTasks;
     // Such a task reads one piece.
     let table = tables.first().filter(|_| has_witness);
-    let witness = table.map(|table| WitnessWriter::new(job, index, table)).transpose()?;
+    let witness = match table {
+        Some(table) if packed_witness::is_worthwhile(job, index, table)? => {
+            packed_witness::write(job, index, table, output, workspace)?;
+            None
+        }
+        table => table.map(|table| WitnessWriter::new(job, index, table)).transpose()?,
+    };
     let read = if has_witness { BlockReader::of_pairs } else { BlockReader::new };
     let mut shard =
         ShardWriter::with_witness(job.params, job.graph_buckets(index), witness, output, workspace)?;

@@ -10,6 +10,7 @@ pub mod graph;
 pub mod index;
 mod isolated;
 pub mod linker;
+pub mod packed_witness;
 pub mod shuffle;
 pub mod slicer;
 mod stretches;

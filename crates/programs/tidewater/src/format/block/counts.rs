@@ -7,7 +7,7 @@ use assay_program::Fault;
 use super::KmerClass;
 use crate::{
     format::{
-        bits::{BitReader, BitWriter},
+        bits::{BitReader, BitWriter, unzigzag, zigzag},
         require,
     },
     kmer::append,
@@ -66,16 +66,6 @@ impl CountCode {
 #[inline(always)]
 fn step_order(count: u64) -> u32 {
     count.ilog2().saturating_sub(4) / 2
-}
-
-#[inline(always)]
-fn zigzag(step: u64) -> u64 {
-    step << 1 ^ ((step as i64) >> 63) as u64
-}
-
-#[inline(always)]
-fn unzigzag(code: u64) -> u64 {
-    code >> 1 ^ (code & 1).wrapping_neg()
 }
 
 #[cfg(test)]

@@ -22,6 +22,11 @@ pub use writer::BlockWriter;
 /// The most k-mers that a slice of a bucket has, in its solid block and its weak one together.
 pub const SLICE_KMERS: usize = 1 << 16;
 
+/// Whether a block's payload is from one of several slices. One with no bytes may be either.
+pub fn is_of_cut_bucket(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|byte| byte & 1 == 1)
+}
+
 /// Solid and weak k-mers travel apart, since the graph needs only the solid ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KmerClass {
