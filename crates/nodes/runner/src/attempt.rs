@@ -237,12 +237,17 @@ impl Attempt {
     }
 
     /// Fetches the outputs that the task's joint seal reads, in order. If they claim more than `bytes_max`, only their tables.
-    pub async fn joint_outputs(&mut self, bytes_max: u64) -> io::Result<Vec<FetchedOutput>> {
+    /// It also returns the bytes that they claim. A piece that the seal restores is there only by name.
+    pub async fn joint_outputs(&mut self, bytes_max: u64) -> io::Result<(Vec<FetchedOutput>, u64)> {
+        let program = self.program().await?;
+        let restored = |table: &PieceTable| program.seal()?.restored_piece(table);
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         let (stage, members) = assignment.pipeline.sealed_tasks(assignment.task);
         let pieces = assignment.pipeline.pieces(TaskId::new(stage, members.start));
-        Box::pin(fetcher.joint_outputs(stage, pieces, bytes_max, sources)).await
+        let outputs = Box::pin(fetcher.joint_outputs(stage, pieces, bytes_max, &restored, sources)).await?;
+        let bytes = crate::fetch::claimed_bytes(&outputs, restored);
+        Ok((outputs, bytes))
     }
 
     /// Runs the kernel and stores its output, unless this runner has already run it on these very pieces.

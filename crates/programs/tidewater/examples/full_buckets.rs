@@ -79,7 +79,12 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 /// The output of a stage's first task, and the seconds that it took.
-fn run(pipeline: &Pipeline, stage: u8, inputs: &[Piece], workspace: &Workspace) -> Result<(Vec<Piece>, f64), Fault> {
+fn run(
+    pipeline: &Pipeline,
+    stage: u8,
+    inputs: &[Piece],
+    workspace: &Workspace,
+) -> Result<(Vec<Piece>, f64), Fault> {
     let task = TaskId::new(stage, 0);
     let (mut output, start) = (vec![Vec::new(); pipeline.pieces(task) as usize], busy_seconds());
     load(pipeline)?.run(task, inputs, &mut output, workspace)?;

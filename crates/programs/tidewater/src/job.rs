@@ -21,6 +21,9 @@ pub struct KmerJob {
     pub packing: Packing,
     pub geometry: Geometry,
     pub pipeline: Pipeline,
+    /// Lets small tests have packed witnesses.
+    #[cfg(test)]
+    pub packs_always: bool,
 }
 
 impl KmerJob {
@@ -34,7 +37,14 @@ impl KmerJob {
         pipeline.validate().map_err(|cause| malformed(&cause.to_string()))?;
         require(plan::has_our_shape(pipeline), "the stages are not those of the Tidewater job")?;
         let packing = Packing::of(program).expect("the program and its parameters were checked");
-        Ok(Self { params, packing, geometry: Geometry::new(params.k), pipeline: pipeline.clone() })
+        Ok(Self {
+            params,
+            packing,
+            geometry: Geometry::new(params.k),
+            pipeline: pipeline.clone(),
+            #[cfg(test)]
+            packs_always: false,
+        })
     }
 
     pub fn reducers(&self) -> u32 {

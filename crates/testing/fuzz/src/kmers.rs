@@ -124,20 +124,36 @@ pub const JOINT_TABLE: FuzzTarget = FuzzTarget {
     seeds: || seeds(|job| job.run_joint_task(REDUCER, &job.honest[0][0], 1).unwrap().remove(0)),
     run: |input| {
         let (job, table) = SmallJob::choose(input);
-        job.run_joint_task(GRAPH, table, 3).is_some_and(|output| job.seals_jointly(&output))
+        job.run_joint_task(GRAPH, table, 4).is_some_and(|output| job.seals_jointly(&output))
     },
 };
 
 /// A graph task's digest, shard and witness, under a joint seal.
 pub const JOINT: FuzzTarget = FuzzTarget {
     name: "kmer-joint",
-    seeds: || seeds(|job| join(&job.run_jointly(&job.honest[0][0]).unwrap())),
+    seeds: || seeds(|job| join(&job.run_jointly(&job.honest[0][0]).unwrap()[..3].to_vec())),
     run: |input| {
         let (job, bytes) = SmallJob::choose(input);
         let mut output = split(bytes);
         let rest = output.remove(1);
         output.extend(split(&rest));
+        output.push(Vec::new());
         job.seals_jointly(&output)
+    },
+};
+
+/// A packed witness. The seal decodes it, counts it and makes a shard of it before it can know that any of that is false.
+pub const PACKED: FuzzTarget = FuzzTarget {
+    name: "kmer-packed",
+    seeds: || {
+        seeds(|job| {
+            let plain = pieces(&job.run_jointly(&job.honest[0][0]).unwrap());
+            lab::repack(&job.joint_pipeline, GRAPH, &plain).unwrap().remove(3)
+        })
+    },
+    run: |input| {
+        let (job, packed) = SmallJob::choose(input);
+        job.seals_jointly(&[job.honest[2].clone(), vec![Vec::new(), packed.to_vec()]].concat())
     },
 };
 
@@ -185,6 +201,7 @@ pub struct SmallJob {
     pub program: Arc<dyn Program>,
     /// The same job with one seal for both.
     joint: Arc<dyn Program>,
+    joint_pipeline: Pipeline,
     part: Vec<u8>,
     /// The output of each stage's one task.
     honest: Vec<Pieces>,
@@ -202,7 +219,7 @@ impl SmallJob {
         let draft = plan::draft(Params::new(k, min_count).unwrap(), 0, FleetSize::default(), widths);
         // So large a part that no input of the fuzzer's exceeds the job's limits.
         let mut pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
-        let joint = assay_tidewater::load(&pipeline).unwrap();
+        let (joint, joint_pipeline) = (assay_tidewater::load(&pipeline).unwrap(), pipeline.clone());
         pipeline.stages[1].extras.push(Extra::Witness);
         pipeline.stages[2].extras.retain(|extra| *extra != Extra::Witness);
         pipeline.stages[2].proof_method = ProofMethod::Seal;
@@ -210,7 +227,8 @@ impl SmallJob {
         let files = [InputFile::in_memory("reads", &reads)];
         let part =
             collect_parts(|emit| program.cut(&files, &CutOptions::new(1 << 20), emit)).unwrap().concat();
-        let mut job = Self { k: k as usize, pipeline, program, joint, part, honest: Vec::new() };
+        let mut job =
+            Self { k: k as usize, pipeline, program, joint, joint_pipeline, part, honest: Vec::new() };
         for task in [MAPPER, REDUCER, GRAPH, SUMMARY] {
             let output = job.run(task, job.honest.last().map_or(&job.part, |output| &output[0]));
             job.honest.push(output.unwrap());
@@ -248,12 +266,17 @@ impl SmallJob {
     /// What an honest reducer and graph task make of a mapper's piece, for a joint seal.
     fn run_jointly(&self, mapped: &[u8]) -> Option<Pieces> {
         let table = self.run_joint_task(REDUCER, mapped, 1)?;
-        Some(self.run_joint_task(GRAPH, &table[0], 3).expect("a graph task refuses an honest table"))
+        Some(self.run_joint_task(GRAPH, &table[0], 4).expect("a graph task refuses an honest table"))
     }
 
     fn tally_jointly(&self, output: &Pieces) -> Option<Tally> {
         let seal = self.joint.seal().unwrap();
-        unless_rejected(seal.tally_jointly(&tally_key(), REDUCER, &pieces(output), &workspace(MEMORY_BYTES)))
+        unless_rejected(seal.tally_jointly(
+            &tally_key(),
+            REDUCER,
+            &mut pieces(output),
+            &workspace(MEMORY_BYTES),
+        ))
     }
 
     /// Whether a joint seal finds an output well formed. Only the honest digest and shard may have the input's tally.

@@ -48,6 +48,7 @@ pub const TARGETS: &[FuzzTarget] = &[
     kmers::TABLE,
     kmers::SHARD,
     kmers::JOINT_TABLE,
+    kmers::PACKED,
     kmers::JOINT,
     kmers::DIGEST,
     kmers::RESULT,

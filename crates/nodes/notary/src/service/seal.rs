@@ -60,7 +60,7 @@ impl Notary {
             tracing::warn!(job = %job.id, ?task, %root, bytes = table.bytes(), bytes_max, "an output is too long");
             return Ok(Finding::Oversized { root });
         }
-        let Some(implied) = examine(attempt, &keys, basis, pieces.clone()).await? else {
+        let Some((implied, pieces)) = examine(attempt, &keys, basis, pieces).await? else {
             tracing::warn!(job = %job.id, ?task, %root, "a seal is broken");
             self.metrics.seals_broken.inc();
             return Ok(Finding::Sealed { root, tally_round, holds: false });
@@ -86,22 +86,24 @@ impl Notary {
         expected: Tally,
         bytes_max: u64,
     ) -> Result<Finding, Error> {
-        let outputs = attempt.joint_outputs(bytes_max).await?;
+        let (outputs, bytes) = attempt.joint_outputs(bytes_max).await?;
         let attempt = &*attempt;
         let Assignment { job, task, tally_round, ref pipeline, .. } = *attempt.assignment();
         let root = Root(manifest(outputs.iter().map(|output| output.root)));
-        let bytes = outputs.iter().map(|output| output.table.bytes()).fold(0, u64::saturating_add);
         if bytes > bytes_max {
             tracing::warn!(%job, ?task, %root, bytes, bytes_max, "outputs are too long");
             return Ok(Finding::Oversized { root });
         }
-        let pieces = outputs.iter().flat_map(|output| output.pieces.clone()).collect();
-        if examine(attempt, keys, Basis::JointTally(expected), pieces).await?.is_none() {
+        let pieces = outputs.into_iter().flat_map(|output| output.pieces).collect();
+        let Some((_, pieces)) = examine(attempt, keys, Basis::JointTally(expected), pieces).await? else {
             tracing::warn!(%job, ?task, %root, "a seal is broken");
             self.metrics.seals_broken.inc();
             return Ok(Finding::Sealed { root, tally_round, holds: false });
-        }
-        let members: Vec<_> = pipeline.consumers(task).zip(outputs.into_iter().map(|it| it.pieces)).collect();
+        };
+        let mut pieces = pieces.into_iter();
+        let output_of =
+            |member| (member, Vec::from_iter(pieces.by_ref().take(pipeline.pieces(member) as usize)));
+        let members: Vec<_> = pipeline.consumers(task).map(output_of).collect();
         let save = |at: usize| self.save_output(attempt, members[at].0, &members[at].1, false);
         stream::iter(0..members.len()).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>().await?;
         for (member, pieces) in members {
@@ -144,13 +146,13 @@ impl Notary {
     }
 }
 
-/// What the output implies for its consumers, or `None` if its seal is broken.
+/// What the output implies for its consumers, and its pieces with any that the seal has restored. It is `None` if its seal is broken.
 async fn examine(
     attempt: &Attempt,
     keys: &TallyKeys,
     basis: Basis,
-    pieces: Vec<Piece>,
-) -> Result<Option<Vec<Tally>>, Error> {
+    mut pieces: Vec<Piece>,
+) -> Result<Option<(Vec<Tally>, Vec<Piece>)>, Error> {
     let Assignment { task, ref pipeline, .. } = *attempt.assignment();
     let (stage, read) = pipeline.sealed_tasks(task);
     if pieces.len() != read.map(|index| pipeline.pieces(TaskId::new(stage, index)) as usize).sum::<usize>() {
@@ -162,7 +164,7 @@ async fn examine(
         let examine = || match &basis {
             Basis::Inputs(inputs) => seal.check(&key, task, inputs, &pieces).map(Some),
             Basis::JointTally(expected) => {
-                Ok((seal.tally_jointly(&key, task, &pieces, workspace)? == *expected).then(Vec::new))
+                Ok((seal.tally_jointly(&key, task, &mut pieces, workspace)? == *expected).then(Vec::new))
             }
             Basis::Tally(expected) => {
                 let tallied = seal.tally_output(&key, task, &pieces, workspace)?;
@@ -172,7 +174,7 @@ async fn examine(
         // A broken seal convicts nobody and has the task run again, so it is a safe answer to a bug of our own.
         let examined = catch_unwind(AssertUnwindSafe(examine));
         match examined.unwrap_or_else(|_| Err(Fault::Rejected("it makes the seal panic".into()))) {
-            Ok(implied) => Ok(implied),
+            Ok(implied) => Ok(implied.map(|implied| (implied, pieces))),
             Err(Fault::Rejected(why)) => {
                 tracing::info!(?task, why, "an output is malformed");
                 Ok(None)

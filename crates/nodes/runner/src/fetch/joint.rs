@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use assay_commitment::PieceTable;
+use assay_commitment::{Piece, PieceRef, PieceTable};
 use assay_dataflow::TaskId;
 
 use super::{
@@ -16,12 +16,15 @@ use crate::{
 };
 
 impl Fetcher<'_> {
-    /// Every source, each of `pieces` pieces. If their tables claim more than `bytes_max` in all, none of the pieces is fetched.
+    /// Every source, each of `pieces` pieces. If their tables claim more than `bytes_max`, none of the pieces is fetched.
+    ///
+    /// Nor is the piece of each that the seal makes by itself, which `restored` picks. Only its name is returned.
     pub async fn joint_outputs(
         self,
         stage: u8,
         pieces: u32,
         bytes_max: u64,
+        restored: impl Fn(&PieceTable) -> Option<u32>,
         sources: &mut Sources,
     ) -> io::Result<Vec<FetchedOutput>> {
         let width = pieces as usize;
@@ -42,7 +45,7 @@ impl Fetcher<'_> {
                 });
             }
             self.note_awaits_store(false);
-            if outputs.iter().map(|output| output.table.bytes()).fold(0, u64::saturating_add) > bytes_max {
+            if claimed_bytes(&outputs, &restored) > bytes_max {
                 return Ok(outputs);
             }
             let mut driver =
@@ -54,7 +57,10 @@ impl Fetcher<'_> {
                     if source.root != outputs[at].root {
                         continue 'roots;
                     }
+                    let skipped = restored(&outputs[at].table);
                     for (piece, &name) in (0..).zip(&outputs[at].table.0) {
+                        // An empty piece fills its slot at once.
+                        let name = if skipped == Some(piece) { PieceRef::of(&[]) } else { name };
                         let location =
                             PieceLocation::Output { task: TaskId::new(stage, source.index), piece };
                         driver.want(
@@ -75,8 +81,24 @@ impl Fetcher<'_> {
             for (output, fetched) in outputs.iter_mut().zip(driver.into_pieces().chunks(width)) {
                 output.places = (0..pieces).collect();
                 output.pieces = fetched.to_vec();
+                if let Some(at) = restored(&output.table) {
+                    output.pieces[at as usize] = Piece::elsewhere(output.table.0[at as usize]);
+                }
             }
             return Ok(outputs);
         }
     }
+}
+
+/// What a joint seal of these outputs would fetch, or what it would restore if that is more.
+pub fn claimed_bytes(outputs: &[FetchedOutput], restored: impl Fn(&PieceTable) -> Option<u32>) -> u64 {
+    let mut sums = [0u64; 2];
+    for FetchedOutput { table, .. } in outputs {
+        let restored = restored(table);
+        for (piece, name) in (0..).zip(&table.0) {
+            let sum = &mut sums[usize::from(restored == Some(piece))];
+            *sum = sum.saturating_add(name.bytes);
+        }
+    }
+    sums[0].max(sums[1])
 }

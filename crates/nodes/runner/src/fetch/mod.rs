@@ -24,6 +24,7 @@ mod joint;
 mod names;
 mod sources;
 
+pub(crate) use joint::claimed_bytes;
 use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};

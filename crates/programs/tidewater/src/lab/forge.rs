@@ -11,7 +11,9 @@ use crate::{
         block::{BlockReader, BlockWriter, DecodedBlock, KmerClass},
         digest::Digest,
         frame::FrameWriter,
-        malformed, require,
+        malformed,
+        packed::{BLOCK_KMERS, FamilyChooser, PackedReader, PackedWriter},
+        require,
         shard::ShardHeader,
         spectrum::Spectrum,
         super_kmers::{self, SuperKmerWriter},
@@ -21,7 +23,8 @@ use crate::{
     plan::{COUNT, GRAPH, SHUFFLE},
     result::local_workspace,
     stage::{
-        graph::{DIGEST_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
+        graph::{DIGEST_PIECE, PACKED_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
+        packed_witness,
         shuffle::TableWriter,
         slicer::{Slicer, slice_order},
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
@@ -56,6 +59,8 @@ const PADDING_KMERS: usize = 1 << 20;
 
 /// A false output for `task`. The same seed gives the same lie, so that colluders can agree. `None` if `honest`
 /// is not an output of that task, or has fewer pieces than the lie needs.
+///
+/// With an odd seed a graph task packs its witness, if the job allows that, even where an honest one would not.
 pub fn forge(
     pipeline: &Pipeline,
     task: TaskId,
@@ -65,14 +70,19 @@ pub fn forge(
 ) -> Option<Vec<Vec<u8>>> {
     let job = KmerJob::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
     let mut forger = Forger { job: &job, random: Random(seed), lie };
+    let packs = task.stage == GRAPH && job.may_pack() && (seed % 2 == 1 || is_packed(honest));
     match task.stage {
+        GRAPH if lie == Lie::Respell && packs => DecodedOutput::of(&job, task, honest).and_then(|contents| {
+            let output = with_packed_kmers(&job, task.index, honest, contents.kmers.chunks(BLOCK_KMERS))?;
+            require(output != copies(honest)?, "it has nothing to respell").map(|()| output)
+        }),
         COUNT => forger.pieces(honest),
         GRAPH if lie == Lie::Respell && job.witnesses() == Witnesses::OfGraphTasks => {
             respell_witness(&job, task.index, honest)
         }
         SHUFFLE | GRAPH => DecodedOutput::of(&job, task, honest).and_then(|mut contents| {
             forger.miscount(&mut contents.kmers, task);
-            contents.encode(&job, task)
+            DecodedOutput { is_packed: packs, ..contents }.encode(&job, task)
         }),
         _ if job.is_last(task) => forger.summary(honest),
         _ => forger.digest(task, &honest[0]),
@@ -85,6 +95,34 @@ pub fn forge(
 pub fn rewrite(pipeline: &Pipeline, task: TaskId, output: &[Piece]) -> Option<Vec<Vec<u8>>> {
     let job = KmerJob::new(pipeline).ok().filter(|_| output.len() == pipeline.pieces(task) as usize)?;
     DecodedOutput::of(&job, task, output).and_then(|contents| contents.encode(&job, task)).ok()
+}
+
+/// A graph task's output with its witness packed, as it would be if its buckets were large.
+pub fn repack(pipeline: &Pipeline, task: TaskId, output: &[Piece]) -> Option<Vec<Vec<u8>>> {
+    let job = KmerJob::new(pipeline).ok().filter(|job| job.may_pack() && task.stage == GRAPH)?;
+    DecodedOutput { is_packed: true, ..DecodedOutput::of(&job, task, output).ok()? }.encode(&job, task).ok()
+}
+
+fn is_packed(output: &[Piece]) -> bool {
+    output.get(PACKED_PIECE as usize).is_some_and(|piece| piece.name().bytes > 0)
+}
+
+/// The same digest and shard, with a packed witness that has each of these k-mers as a path. Each list is a block for each of its buckets.
+pub(crate) fn with_packed_kmers<'a>(
+    job: &KmerJob,
+    index: u32,
+    output: &[Piece],
+    lists: impl Iterator<Item = &'a [(u32, Kmer, u64)]>,
+) -> Result<Vec<Vec<u8>>, Fault> {
+    let (mut writer, mut frames) =
+        (PackedWriter::new(job.geometry), FrameWriter::new(job.graph_buckets(index).start));
+    let (mut families, mut packed) = (FamilyChooser::default(), Vec::new());
+    for kmers in lists.flat_map(|list| list.chunk_by(|one, next| one.0 == next.0)) {
+        let (paths, counts) = kmers.iter().map(|&(bucket, kmer, count)| (alone(bucket, kmer), count)).unzip();
+        let block = Paths { paths, counts, is_cut: false };
+        packed.extend(frames.frame(kmers[0].0, writer.encode(&block, families.choose(&block, job.geometry))));
+    }
+    Ok([copies(&output[..WITNESS_PIECE as usize])?, vec![Vec::new(), packed]].concat())
 }
 
 /// Makes one lie about one job.
@@ -225,11 +263,25 @@ pub(crate) struct DecodedOutput {
     pub kmers: Vec<(u32, Kmer, u64)>,
     /// The spectrum that a graph task passes on. It follows from the k-mers if the weak ones are among them.
     pub spectrum: Spectrum,
+    /// Whether a graph task's witness is packed, even if an honest one's would not be.
+    pub is_packed: bool,
 }
 
 impl DecodedOutput {
     pub fn of(job: &KmerJob, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
-        let mut contents = Self::default();
+        let mut contents = Self { is_packed: task.stage == GRAPH && is_packed(output), ..Self::default() };
+        if contents.is_packed {
+            let (packed, geometry) = (output[PACKED_PIECE as usize].reader(), job.geometry);
+            let mut blocks = PackedReader::new(packed, job.graph_buckets(task.index), geometry);
+            while let Some(block) = blocks.next()? {
+                let kmers =
+                    block.paths.iter().flat_map(|path| path.kmers(geometry).map(|kmer| (path.bucket, kmer)));
+                contents
+                    .kmers
+                    .extend(kmers.zip(&block.counts).map(|((bucket, kmer), &count)| (bucket, kmer, count)));
+            }
+            return Ok(contents);
+        }
         let mut keep = |block: &DecodedBlock| {
             contents.kmers.extend(block.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
         };
@@ -301,14 +353,14 @@ impl DecodedOutput {
             return Ok(());
         }
         let piece = Piece::from_bytes(table.swap_remove(job.pipeline.reads(task).piece as usize));
-        let (witness, mut spectrum) = (WitnessWriter::new(job, task.index, &piece)?, Spectrum::default());
-        let mut shard = ShardWriter::with_witness(
-            job.params,
-            job.graph_buckets(task.index),
-            Some(witness),
-            output,
-            room,
-        )?;
+        let (mut witness, mut spectrum) = (None, Spectrum::default());
+        if self.is_packed || packed_witness::is_worthwhile(job, task.index, &piece)? {
+            packed_witness::write(job, task.index, &piece, output, room)?;
+        } else {
+            witness = Some(WitnessWriter::new(job, task.index, &piece)?);
+        }
+        let mut shard =
+            ShardWriter::with_witness(job.params, job.graph_buckets(task.index), witness, output, room)?;
         for &(bucket, kmer, count) in &self.kmers {
             spectrum.add(count, kmer.halves())?;
             if !is_weak(count) {

@@ -8,7 +8,7 @@ mod natural;
 pub(crate) mod reads;
 mod stream;
 
-pub use forge::{Lie, forge, rewrite};
+pub use forge::{Lie, forge, repack, rewrite};
 pub use grouped::{HeldSequence, code_and_check, unpack};
 pub use loci::{first_reducers_pieces, spectrum_of};
 pub use reads::{Shape, SyntheticRead, SyntheticReads};

@@ -149,7 +149,8 @@ impl Seal for KmerJob {
     ) -> Result<Tally, Fault> {
         let is_joint = task.stage == SHUFFLE && self.witnesses() == Witnesses::OfGraphTasks;
         require(is_joint, "this stage has no joint seal")?;
-        let (members, pieces) = (self.pipeline.consumers(task), self.pipeline.pieces(TaskId::new(GRAPH, 0)) as usize);
+        let (members, pieces) =
+            (self.pipeline.consumers(task), self.pipeline.pieces(TaskId::new(GRAPH, 0)) as usize);
         require(outputs.len() == members.len() * pieces, "it has the wrong number of pieces")?;
         let (mut tallier, mut distinct) = (Tallier::new(key, 1), DistinctChecker::new());
         let mut weak_left = self.kmers_max();

@@ -31,17 +31,22 @@ pub fn tally_and_restore(
     let name = |piece: u32| output[piece as usize].name();
     require(name(WITNESS_PIECE).bytes == 0, "it has two witnesses")?;
     let buckets = job.graph_buckets(index);
-    let mut restored =
-        Restored { shard: workspace.scratch.piece()?, shard_bytes_left: name(SHARD_PIECE).bytes, digest: Vec::new() };
+    let mut restored = Restored {
+        shard: workspace.scratch.piece()?,
+        shard_bytes_left: name(SHARD_PIECE).bytes,
+        digest: Vec::new(),
+    };
     let shard = ShardWriter::start(job.params, buckets.clone(), &mut restored, workspace)?;
     let sink = TallyingSink { tallier, spectrum: Spectrum::default(), kmers: 0, shard };
     let mut counter = KmerCounter::new(job.params, job.kmers_max(), workspace, sink);
-    let (mut blocks, mut kmers) = (PackedReader::new(output[PACKED_PIECE as usize].reader(), buckets, job.geometry), 0);
+    let (mut blocks, mut kmers) =
+        (PackedReader::new(output[PACKED_PIECE as usize].reader(), buckets, job.geometry), 0);
     while let Some(block) = blocks.next()? {
         kmers += block.counts.len() as u64;
         require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
         for (path, counts) in block.iter() {
-            path.runs(counts, job.geometry).try_for_each(|(run, count)| counter.add_super_kmer(run, count))?;
+            path.runs(counts, job.geometry)
+                .try_for_each(|(run, count)| counter.add_super_kmer(run, count))?;
         }
     }
     let TallyingSink { spectrum, kmers: distinct, shard, .. } = counter.finish()?;

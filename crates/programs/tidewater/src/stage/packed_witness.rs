@@ -41,6 +41,10 @@ const RUNS_EXPECTED: u64 = 1 << 20;
 /// Other buckets have whole paths in a shard too, so packing them would cost a notary much more time for each byte that it saves.
 /// See journal/packed-witness.md.
 pub fn is_worthwhile(job: &KmerJob, index: u32, table: &Piece) -> Result<bool, Fault> {
+    #[cfg(test)]
+    if job.packs_always {
+        return Ok(true);
+    }
     if !job.may_pack() {
         return Ok(false);
     }
@@ -74,7 +78,9 @@ pub fn write(
                 for (path, counts) in block.paths.iter() {
                     match Flanks::of(path, geometry).near(1, geometry.middle(), geometry) {
                         (right, true) if block.paths.is_cut => by_right.push(right as u32, path, counts)?,
-                        _ if block.paths.is_cut => by_home.push(neighbourhood(path.head, geometry), path, counts)?,
+                        _ if block.paths.is_cut => {
+                            by_home.push(neighbourhood(path.head, geometry), path, counts)?
+                        }
                         // A bucket that is not cut is small enough to be one home.
                         _ => by_home.push(0, path, counts)?,
                     }
@@ -150,7 +156,8 @@ impl Joiner {
                     |key, count| {
                         let (number, head, rest) = SuperKmer::split_key(key);
                         let is_new = std::mem::replace(&mut previous, number) != number;
-                        if self.kmers[0].len() >= if is_new { BLOCK_KMERS_MIN } else { BLOCK_KMERS - SPREAD } {
+                        if self.kmers[0].len() >= if is_new { BLOCK_KMERS_MIN } else { BLOCK_KMERS - SPREAD }
+                        {
                             self.end_block(bucket, &mut each)?;
                         }
                         let run = SuperKmer::from_sort_fields(bucket, head, rest, self.geometry);
@@ -170,7 +177,8 @@ impl Joiner {
         each: &mut impl FnMut(&Paths, &[u32]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let slice = BucketSlice { bucket, classes: &self.kmers, is_cut: false };
-        let (block, families) = (self.linker.link(&slice, KmerClass::Solid, LinkRule::Heaviest), &mut self.families);
+        let (block, families) =
+            (self.linker.link(&slice, KmerClass::Solid, LinkRule::Heaviest), &mut self.families);
         let originals = cpu::fastest(
             #[inline(always)]
             || families.choose(block, self.geometry),

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use SealOutcome::{Broken, Malformed, Proven};
+use WitnessForm::{Packed, Plain};
 use proptest::{prelude::*, sample::Index};
 
 use super::{
@@ -28,25 +29,53 @@ use crate::{
     },
 };
 
-const TABLE: TaskId = TaskId::new(SHUFFLE, 0);
-const SHARD: TaskId = TaskId::new(GRAPH, 0);
+pub const TABLE: TaskId = TaskId::new(SHUFFLE, 0);
+pub const SHARD: TaskId = TaskId::new(GRAPH, 0);
 const DIGEST: usize = DIGEST_PIECE as usize;
 const WITNESS: usize = WITNESS_PIECE as usize;
 
 /// A bucket, a k-mer and its count.
-type Entry = (u32, Kmer, u64);
+pub type Entry = (u32, Kmer, u64);
 
-fn grid(min_count: u64, widths: [u32; 3]) -> TestJob {
+pub fn grid(form: WitnessForm, min_count: u64, widths: [u32; 3]) -> TestJob {
     let params = Params::new(31, min_count).unwrap();
-    TestJob::plan(&reads(Shape::Genome, 30_000), params, widths, 1000).sealed_jointly().finished()
+    TestJob::plan(&reads(Shape::Genome, 30_000), params, widths, 1000).sealed_with(form).finished()
 }
 
 /// One bucket has several slices of its shard, and more of its table.
-fn grid_with_a_cut_bucket() -> TestJob {
+pub fn grid_with_a_cut_bucket(form: WitnessForm) -> TestJob {
     let mut sequences = reads_of_one_bucket(16_000);
     sequences.extend_from_within(..10_000);
-    TestJob::plan(&fasta(&sequences), Params::default(), [1, 1, 1], 50_000).sealed_jointly().finished()
+    TestJob::plan(&fasta(&sequences), Params::default(), [1, 1, 1], 50_000).sealed_with(form).finished()
 }
+
+macro_rules! with_each_form_of_witness {
+    ($($test:ident),*) => {
+        $(mod $test {
+            #[test]
+            fn plain() {
+                super::$test(super::Plain);
+            }
+
+            #[test]
+            fn packed() {
+                super::$test(super::Packed);
+            }
+        })*
+    };
+}
+
+with_each_form_of_witness!(
+    every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal,
+    a_count_cannot_be_split,
+    a_kmer_cannot_be_in_both_lists_or_in_neither,
+    a_shard_must_have_the_links_of_the_graph,
+    the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task,
+    a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard,
+    a_witness_may_be_spelled_in_any_way_and_changes_no_root,
+    honest_outputs_are_within_the_limit_and_padded_ones_are_not,
+    a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run
+);
 
 /// Every test against the naive counter comes here too.
 pub fn assert_is_the_same_with_joint_seals(separate: &TestJob) {
@@ -54,19 +83,21 @@ pub fn assert_is_the_same_with_joint_seals(separate: &TestJob) {
     if !plan::is_sealed_jointly(reducers, graph_tasks) {
         return;
     }
-    let joint = separate.sealed_jointly().finished();
-    assert_eq!(joint.broken_seals(), []);
-    for &task in joint.outputs.keys().filter(|task| task.stage >= GRAPH) {
-        assert!(joint.output(task).starts_with(&separate.output(task)));
+    for form in [Plain, Packed] {
+        let joint = separate.sealed_with(form).finished();
+        assert_eq!(joint.broken_seals(), []);
+        for &task in joint.outputs.keys().filter(|task| task.stage >= GRAPH) {
+            assert!(joint.output(task).starts_with(&separate.output(task)));
+        }
     }
 }
 
 impl TestJob {
-    fn joint_verdict(&self, table: TaskId) -> SealOutcome {
+    pub fn joint_verdict(&self, table: TaskId) -> SealOutcome {
         let key = TallyKey::new(SECRET);
-        let outputs: Vec<_> =
+        let mut outputs: Vec<_> =
             self.job.pipeline.consumers(table).flat_map(|it| self.outputs[&it].clone()).collect();
-        match self.job.tally_jointly(&key, table, &outputs, &self.workspace) {
+        match self.job.tally_jointly(&key, table, &mut outputs, &self.workspace) {
             Ok(tally) if tally == self.expected(table, &key) => Proven,
             Ok(_) => Broken,
             Err(Fault::Rejected(_)) => Malformed,
@@ -79,12 +110,12 @@ impl TestJob {
         tables.filter(|&table| self.joint_verdict(table) != Proven).collect()
     }
 
-    fn entries(&self, task: TaskId) -> Vec<Entry> {
+    pub fn entries(&self, task: TaskId) -> Vec<Entry> {
         DecodedOutput::of(&self.job, task, &self.outputs[&task]).unwrap().kmers
     }
 
     /// The same grid, had a liar edited the k-mers of an output, and written it faultlessly.
-    fn edited(&self, task: TaskId, edit: impl FnOnce(&mut Vec<Entry>)) -> Self {
+    pub fn edited(&self, task: TaskId, edit: impl FnOnce(&mut Vec<Entry>)) -> Self {
         let mut kmers = self.entries(task);
         edit(&mut kmers);
         let output = DecodedOutput { kmers, ..DecodedOutput::default() }.encode(&self.job, task).unwrap();
@@ -92,7 +123,7 @@ impl TestJob {
     }
 
     /// The verdict if the first graph task had written this output.
-    fn verdict_on(&self, output: Vec<Vec<u8>>) -> SealOutcome {
+    pub fn verdict_on(&self, output: Vec<Vec<u8>>) -> SealOutcome {
         self.with_output(SHARD, output).joint_verdict(TABLE)
     }
 
@@ -147,13 +178,12 @@ impl TestJob {
     }
 }
 
-fn position(kmers: &[Entry], suits: impl Fn(u64) -> bool) -> usize {
+pub fn position(kmers: &[Entry], suits: impl Fn(u64) -> bool) -> usize {
     kmers.iter().position(|&(_, kmer, count)| kmer.halves() == 2 && suits(count)).unwrap()
 }
 
-#[test]
-fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal() {
-    let honest = grid(2, [2, 2, 5]);
+fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal(form: WitnessForm) {
+    let honest = grid(form, 2, [2, 2, 5]);
     assert_eq!(honest.broken_seals(), []);
     for task in honest.job.pipeline.tasks().filter(|task| task.stage <= GRAPH) {
         for (seed, lie) in (0..6).zip([Lie::ChangeOne, Lie::MoveOne, Lie::SplitCount].repeat(2)) {
@@ -171,15 +201,14 @@ fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal() {
 }
 
 /// Each of these has the right tally, and a digest that fits.
-#[test]
-fn a_count_cannot_be_split() {
+fn a_count_cannot_be_split(form: WitnessForm) {
     // Each read has a weak branch, whose path one part of a split count can join.
     let branch = |read: &str| format!("{}{}", if &read[4..5] == "A" { 'C' } else { 'A' }, &read[5..35]);
     let sequences = reads_of_one_bucket(4).into_iter().zip([2, 3, 4, 6]);
     let sequences: Vec<_> =
         sequences.flat_map(|(read, times)| [vec![branch(&read)], vec![read; times]].concat()).collect();
     let params = Params::new(31, 3).unwrap();
-    let honest = TestJob::plan(&fasta(&sequences), params, [1, 1, 1], 1000).sealed_jointly().finished();
+    let honest = TestJob::plan(&fasta(&sequences), params, [1, 1, 1], 1000).sealed_with(form).finished();
     // The reducer's lie is passed on by honest graph tasks.
     for liar in [TABLE, SHARD] {
         // Two paths of one block that start alike are refused by any reader, so it takes a k-mer where they do not.
@@ -208,9 +237,8 @@ fn a_count_cannot_be_split() {
     }
 }
 
-#[test]
-fn a_kmer_cannot_be_in_both_lists_or_in_neither() {
-    let honest = grid(2, [1, 1, 1]);
+fn a_kmer_cannot_be_in_both_lists_or_in_neither(form: WitnessForm) {
+    let honest = grid(form, 2, [1, 1, 1]);
     let verdict = |edit: &dyn Fn(&mut Vec<Entry>)| honest.edited(SHARD, edit).joint_verdict(TABLE);
     let solid = |kmers: &[Entry]| kmers[position(kmers, |count| count > 1)];
     assert_eq!(verdict(&|kmers| kmers.push((solid(kmers).0, solid(kmers).1, 1))), Malformed);
@@ -220,7 +248,7 @@ fn a_kmer_cannot_be_in_both_lists_or_in_neither() {
 
 #[test]
 fn a_solid_kmer_cannot_hide_in_the_witness() {
-    let honest = grid(3, [1, 1, 1]);
+    let honest = grid(Plain, 3, [1, 1, 1]);
     let kmers = honest.entries(SHARD);
     let hidden = kmers[position(&kmers, |count| count == 3)];
     let without = honest.edited(SHARD, |kmers| kmers.retain(|&entry| entry != hidden));
@@ -237,7 +265,7 @@ fn a_solid_kmer_cannot_hide_in_the_witness() {
 
 #[test]
 fn a_count_cannot_be_split_across_the_blocks_of_a_cut_bucket() {
-    let honest = grid_with_a_cut_bucket();
+    let honest = grid_with_a_cut_bucket(Plain);
     let (kmers, geometry) = (honest.entries(SHARD), honest.job.geometry);
     let bucket = honest.weak_blocks().iter().find(|block| block.2.is_empty()).unwrap().0;
     let mut solid: Vec<_> = kmers.into_iter().filter(|it| it.0 == bucket && it.2 >= 2).collect();
@@ -265,7 +293,7 @@ fn a_count_cannot_be_split_across_the_blocks_of_a_cut_bucket() {
 
 #[test]
 fn graph_tasks_cannot_trade_kmers_or_outputs() {
-    let (honest, next) = (grid(2, [1, 1, 2]), TaskId::new(GRAPH, 1));
+    let (honest, next) = (grid(Plain, 2, [1, 1, 2]), TaskId::new(GRAPH, 1));
     let swapped = honest.with_output(SHARD, honest.output(next)).with_output(next, honest.output(SHARD));
     assert_eq!(swapped.joint_verdict(TABLE), Malformed);
 
@@ -277,13 +305,13 @@ fn graph_tasks_cannot_trade_kmers_or_outputs() {
     assert_eq!(robbed.verdict_on(robbed.with_weak_blocks(&blocks)), Malformed);
 }
 
-#[test]
-fn a_shard_must_have_the_links_of_the_graph() {
-    let honest = grid(2, [1, 1, 1]);
+fn a_shard_must_have_the_links_of_the_graph(form: WitnessForm) {
+    let honest = grid(form, 2, [1, 1, 1]);
     let (job, buckets) = (&honest.job, honest.job.graph_buckets(0));
     let solid: Vec<_> = honest.entries(SHARD).into_iter().filter(|entry| entry.2 >= 2).collect();
     let verdict = |link: &dyn Fn(&mut Linker, &BucketSlice) -> Paths| {
-        let mut output = honest.with_weak_blocks(&honest.weak_blocks());
+        let mut output =
+            if form == Plain { honest.with_weak_blocks(&honest.weak_blocks()) } else { honest.output(SHARD) };
         let mut shard = ShardHeader { params: job.params, buckets: buckets.clone() }.encode();
         let (mut writer, mut frames) = (BlockWriter::new(job.params, KmerClass::Solid), FrameWriter::new(0));
         let mut digester = Digester::new(job.geometry, buckets.clone(), &honest.workspace);
@@ -322,9 +350,8 @@ fn a_shard_must_have_the_links_of_the_graph() {
     assert_eq!(verdict(&not_at_all), Malformed);
 }
 
-#[test]
-fn the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task() {
-    let honest = grid(2, [1, 1, 1]);
+fn the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task(form: WitnessForm) {
+    let honest = grid(form, 2, [1, 1, 1]);
     let mut digest = Digest::new(honest.job.graph_buckets(0));
     digest.absorb(honest.outputs[&SHARD][DIGEST].reader()).unwrap();
     digest.spectrum.add(1, 2).unwrap();
@@ -339,9 +366,8 @@ fn the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task() {
 }
 
 /// The seal reads no table, so whatever passes is judged by the shards alone.
-#[test]
-fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard() {
-    let honest = grid(2, [1, 1, 1]);
+fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard(form: WitnessForm) {
+    let honest = grid(form, 2, [1, 1, 1]);
     let false_table = honest.edited(TABLE, |kmers| kmers[0].2 += 5);
     assert_eq!(false_table.joint_verdict(TABLE), Broken, "the shard that follows from it");
     let covered = false_table.with_output(SHARD, honest.output(SHARD)).finished();
@@ -349,9 +375,8 @@ fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard() {
     assert_eq!(honest.verdict_on(false_table.output(SHARD)), Broken, "a false shard of a true table");
 }
 
-#[test]
-fn a_witness_may_be_spelled_in_any_way_and_changes_no_root() {
-    for honest in [grid(2, [1, 1, 1]), grid_with_a_cut_bucket()] {
+fn a_witness_may_be_spelled_in_any_way_and_changes_no_root(form: WitnessForm) {
+    for honest in [grid(form, 2, [1, 1, 1]), grid_with_a_cut_bucket(form)] {
         let forged = forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Respell).unwrap();
         let respelled = honest.with_output(SHARD, forged).finished();
         assert!(respelled.output(SHARD) != honest.output(SHARD));
@@ -359,9 +384,8 @@ fn a_witness_may_be_spelled_in_any_way_and_changes_no_root() {
     }
 }
 
-#[test]
-fn honest_outputs_are_within_the_limit_and_padded_ones_are_not() {
-    for honest in [grid(1, [1, 1, 3]), grid(2, [1, 1, 300]), grid_with_a_cut_bucket()] {
+fn honest_outputs_are_within_the_limit_and_padded_ones_are_not(form: WitnessForm) {
+    for honest in [grid(form, 1, [1, 1, 3]), grid(form, 2, [1, 1, 300]), grid_with_a_cut_bucket(form)] {
         let limit = honest.job.output_bytes_max(TABLE, honest.expected(TABLE, &TallyKey::new(SECRET)));
         let bytes = |output: Vec<Vec<u8>>| output.concat().len() as u64;
         assert!(
@@ -374,9 +398,10 @@ fn honest_outputs_are_within_the_limit_and_padded_ones_are_not() {
 }
 
 /// Otherwise a reducer could have an honest graph task convicted.
-#[test]
-fn a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run() {
-    let honest = grid_with_a_cut_bucket();
+fn a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run(
+    form: WitnessForm,
+) {
+    let honest = grid_with_a_cut_bucket(form);
     let table = honest.output(TABLE).remove(0);
     let (mut reader, mut frames) = (FrameReader::new(&table[..], honest.job.graph_buckets(0)), Vec::new());
     while let Some(bucket) = reader.advance().unwrap() {
@@ -399,16 +424,17 @@ fn a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(4096))]
+    #![proptest_config(ProptestConfig::with_cases(10_240))]
 
     #[test]
-    fn whatever_is_damaged_only_the_true_shard_and_digest_pass(which in 0..2usize, piece in 0..4usize, task: Index, damage in damage()) {
-        static GRIDS: LazyLock<[TestJob; 2]> = LazyLock::new(|| {
-            [(31, 2), (11, 4)].map(|(k, min_count)| {
+    fn whatever_is_damaged_only_the_true_shard_and_digest_pass(which in 0..4usize, piece in 0..5usize, task: Index, damage in damage()) {
+        static GRIDS: LazyLock<[TestJob; 4]> = LazyLock::new(|| {
+            [(31, 2, Plain), (11, 4, Plain), (31, 2, Packed), (11, 4, Packed)].map(|(k, min_count, form)| {
                 let params = Params::new(k, min_count).unwrap();
-                let grid = TestJob::plan(&reads(Shape::Hot, 3000), params, [1, 1, 2], 1000).sealed_jointly().finished();
-                // Nothing spills here, and a folder in a static would never be removed.
+                let mut grid = TestJob::plan(&reads(Shape::Hot, 3000), params, [1, 1, 2], 1000).sealed_with(form).finished();
+                // A folder in a static would never be removed.
                 fs::remove_dir(grid.scratch.path()).unwrap();
+                grid.workspace.scratch = Scratch::unlimited(std::env::temp_dir());
                 grid
             })
         });
@@ -431,7 +457,7 @@ proptest! {
 /// Each weak block costs a pass over its slice of the shard. So a few bytes for each k-mer could hold a notary for hours.
 #[test]
 fn a_witness_in_many_small_blocks_is_refused_and_so_is_such_a_table() {
-    let honest = grid_with_a_cut_bucket();
+    let honest = grid_with_a_cut_bucket(Plain);
     let geometry = honest.job.geometry;
     let singly = |(bucket, is_cut, mut entries): (u32, bool, Vec<Entry>)| {
         entries.sort_by_key(|entry| slice_order(entry.1, geometry));

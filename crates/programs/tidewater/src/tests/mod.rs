@@ -12,6 +12,7 @@ mod lookups;
 mod merging;
 mod naive;
 mod other_tools;
+mod packed;
 mod packing;
 mod plans;
 mod quality;
@@ -56,6 +57,12 @@ enum SealOutcome {
     Malformed,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WitnessForm {
+    Plain,
+    Packed,
+}
+
 impl TestJob {
     /// Plans a job with these widths of mappers, reducers and graph tasks, and runs it honestly.
     fn run(text: &[u8], params: Params, widths: [u32; 3]) -> Self {
@@ -86,6 +93,18 @@ impl TestJob {
         plan::set_witnesses(&mut pipeline, Witnesses::OfGraphTasks);
         grid.job = KmerJob::new(&pipeline).unwrap().into();
         grid.outputs.retain(|task, _| task.stage < SHUFFLE);
+        grid
+    }
+
+    /// Likewise, with witnesses of this form whatever the size of its buckets.
+    fn sealed_with(&self, form: WitnessForm) -> Self {
+        let mut grid = self.sealed_jointly();
+        if form == WitnessForm::Packed {
+            let mut pipeline = grid.job.pipeline.clone();
+            pipeline.program.version = VERSION;
+            plan::allow_packed_witnesses(&mut pipeline);
+            grid.job = KmerJob { packs_always: true, ..KmerJob::new(&pipeline).unwrap() }.into();
+        }
         grid
     }
 

@@ -75,7 +75,9 @@ mod context {
 
     #[inline(always)]
     pub fn has_steps(is_variant: bool, counts: &[u64]) -> usize {
-        HAS_STEPS + (2 * usize::from(is_variant) + usize::from(counts.len() > 8)) * COUNT_CLASSES + class(counts[0])
+        HAS_STEPS
+            + (2 * usize::from(is_variant) + usize::from(counts.len() > 8)) * COUNT_CLASSES
+            + class(counts[0])
     }
 
     #[inline(always)]
@@ -111,7 +113,8 @@ const CHANGES_SHIFT: u32 = 3;
 #[inline(always)]
 fn bytes_min(block: &Paths) -> usize {
     // A notary sorts a record for each run of equal counts.
-    let steps = block.counts.iter().zip(block.counts.iter().skip(1)).filter(|(one, next)| one != next).count();
+    let steps =
+        block.counts.iter().zip(block.counts.iter().skip(1)).filter(|(one, next)| one != next).count();
     (block.counts.len() + 4 * (block.paths.len() + steps)) / 32
 }
 

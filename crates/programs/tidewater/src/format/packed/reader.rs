@@ -145,7 +145,8 @@ impl BlockDecoder<'_> {
         let has_steps = counts.len() > 1 && self.symbols.get(context::has_steps(is_variant, counts)) != 0;
         let mut count = counts[0];
         for (next, &step) in counts[1..].iter_mut().zip(expected) {
-            let surprise = if has_steps { self.symbols.get_number(context::step(is_variant, count)) } else { 0 };
+            let surprise =
+                if has_steps { self.symbols.get_number(context::step(is_variant, count)) } else { 0 };
             count = count.wrapping_add(step).wrapping_add(unzigzag(surprise));
             *next = count;
         }

@@ -63,7 +63,8 @@ impl PackedWriter {
         let families = || members.chunk_by(|one, next| one.family == next.family);
         let mut previous = 0;
         self.gaps.clear();
-        self.gaps.extend(families().map(|it| it[0].family.0 - std::mem::replace(&mut previous, it[0].family.0)));
+        self.gaps
+            .extend(families().map(|it| it[0].family.0 - std::mem::replace(&mut previous, it[0].family.0)));
         // The median, since the first gap and a few others are far longer than the rest.
         let middle = (self.gaps.len() - 1) / 2;
         let plain_bits = (*self.gaps.select_nth_unstable(middle).1 | 4).ilog2() - 2;
@@ -109,10 +110,18 @@ impl PackedWriter {
     }
 
     #[inline(always)]
-    fn put_variant(&mut self, (path, counts): (SuperKmer, &[u64]), lead: Lead, original: SuperKmer, class: usize) {
+    fn put_variant(
+        &mut self,
+        (path, counts): (SuperKmer, &[u64]),
+        lead: Lead,
+        original: SuperKmer,
+        class: usize,
+    ) {
         let (geometry, side) = (self.geometry, lead.place(self.geometry).0);
-        let (ends, expected) = (ends_of(path, geometry), lead.expected_ends(ends_of(original, geometry), geometry));
-        let (flanks, model) = (Flanks::of(path, geometry), lead.applied_to(Flanks::of(original, geometry), geometry));
+        let (ends, expected) =
+            (ends_of(path, geometry), lead.expected_ends(ends_of(original, geometry), geometry));
+        let (flanks, model) =
+            (Flanks::of(path, geometry), lead.applied_to(Flanks::of(original, geometry), geometry));
         let differing = u32::from(ends[0] != expected[0]) | u32::from(ends[1] != expected[1]) << 1;
         let single = if is_single(counts) { IS_SINGLE } else { 0 };
         let kind = differing | single | flanks.substitutions(model) << CHANGES_SHIFT;
@@ -130,7 +139,8 @@ impl PackedWriter {
     #[inline(always)]
     fn put_steps(&mut self, is_variant: bool, counts: &[u64], expected: &[u64]) {
         let surprises = counts.array_windows().zip(expected);
-        let surprises = surprises.map(|(&[before, count], &step)| count.wrapping_sub(before).wrapping_sub(step));
+        let surprises =
+            surprises.map(|(&[before, count], &step)| count.wrapping_sub(before).wrapping_sub(step));
         let has_steps = surprises.clone().any(|surprise| surprise != 0);
         if counts.len() > 1 {
             self.symbols.put(context::has_steps(is_variant, counts), has_steps.into());
