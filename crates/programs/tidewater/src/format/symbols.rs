@@ -5,6 +5,8 @@
 //!
 //! A payload is the coder's last state and the number of its words, both as LEB128, then those words, and then the plain bits.
 
+use std::hint::select_unpredictable;
+
 use assay_program::Fault;
 
 use super::{
@@ -17,6 +19,8 @@ use super::{
 pub const SYMBOLS: usize = 64;
 /// A context's frequencies add up to two to the power of this.
 const PRECISION: u32 = 15;
+const GUESSES: usize = 256;
+const GUESS_SHIFT: u32 = PRECISION - GUESSES.ilog2();
 /// The symbol of a number that is not less than it. The rest of that number is in the plain bits.
 const ESCAPE: u64 = SYMBOLS as u64 - 1;
 const ESCAPE_ORDER: u32 = 5;
@@ -31,6 +35,8 @@ const COUNTED_MAX: u32 = 1 << 15;
 pub struct Frequencies {
     /// Where each symbol's range starts, and where the last ends. No range is empty.
     starts: [u16; SYMBOLS + 1],
+    /// The symbol at the start of each equal part of all the ranges. Most parts lie within one symbol's range.
+    guesses: [u8; GUESSES],
     until_update: u32,
     period: u32,
     counts: [u32; SYMBOLS],
@@ -38,7 +44,7 @@ pub struct Frequencies {
 
 impl Frequencies {
     pub fn unknown(contexts: usize) -> Vec<Self> {
-        let mut flat = Self { starts: [0; _], until_update: 0, period: 8, counts: [0; _] };
+        let mut flat = Self { starts: [0; _], guesses: [0; _], until_update: 0, period: 8, counts: [0; _] };
         flat.update();
         vec![flat; contexts]
     }
@@ -66,6 +72,10 @@ impl Frequencies {
             below += weight;
         }
         self.starts[SYMBOLS] = 1 << PRECISION;
+        for (symbol, range) in (0..).zip(self.starts.array_windows::<2>()) {
+            let [start, end] = range.map(|at| usize::from(at).div_ceil(1 << GUESS_SHIFT));
+            self.guesses[start..end].fill(symbol);
+        }
         if self.counts.iter().sum::<u32>() > COUNTED_MAX {
             self.counts.iter_mut().for_each(|count| *count /= 2);
         }
@@ -140,16 +150,18 @@ impl<'a> SymbolReader<'a> {
     #[inline(always)]
     pub fn get(&mut self, context: usize) -> u32 {
         let (frequencies, slot) = (&mut self.contexts[context], self.state as u16 % (1 << PRECISION));
-        // Comparing with every start is vector code, where a search would branch.
-        let started = frequencies.starts[..SYMBOLS].iter().map(|&start| u16::from(start <= slot));
-        let symbol = usize::from(started.fold(u16::MAX, u16::wrapping_add)) % SYMBOLS;
+        let mut symbol = usize::from(frequencies.guesses[usize::from(slot >> GUESS_SHIFT)]) % SYMBOLS;
+        while frequencies.starts[symbol + 1] <= slot {
+            symbol = (symbol + 1) % SYMBOLS;
+        }
         let [start, length] = frequencies.take(symbol);
         self.state = u64::from(length) * (self.state >> PRECISION) + u64::from(slot - start);
-        if self.state >> 32 == 0
-            && let Some(&word) = self.words.split_off_last()
-        {
-            self.state = self.state << 32 | u64::from(u32::from_le_bytes(word));
-        }
+        // No processor could guess when a word is due.
+        let word = self.words.last().map(|&word| u32::from_le_bytes(word));
+        let is_due = (self.state >> 32 == 0) & word.is_some();
+        self.state =
+            select_unpredictable(is_due, self.state << 32 | u64::from(word.unwrap_or(0)), self.state);
+        self.words = &self.words[..self.words.len() - usize::from(is_due)];
         symbol as u32
     }
 

@@ -68,7 +68,9 @@ pub fn forge(
     seed: u64,
     lie: Lie,
 ) -> Option<Vec<Vec<u8>>> {
-    let job = KmerJob::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
+    let mut job = KmerJob::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
+    // A lie may have more k-mers than the input.
+    job.pipeline.stages[usize::from(SHUFFLE)].output_bytes_max = u64::MAX;
     let mut forger = Forger { job: &job, random: Random(seed), lie };
     let packs = task.stage == GRAPH && job.may_pack() && (seed % 2 == 1 || is_packed(honest));
     match task.stage {

@@ -44,10 +44,17 @@ pub fn tally_and_restore(
     while let Some(block) = blocks.next()? {
         kmers += block.counts.len() as u64;
         require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
-        for (path, counts) in block.iter() {
-            path.runs(counts, job.geometry)
-                .try_for_each(|(run, count)| counter.add_super_kmer(run, count))?;
-        }
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                for (path, counts) in block.iter() {
+                    for (run, count) in path.runs(counts, job.geometry) {
+                        counter.add_super_kmer(run, count)?;
+                    }
+                }
+                Ok::<_, Fault>(())
+            },
+        )?;
     }
     let TallyingSink { spectrum, kmers: distinct, shard, .. } = counter.finish()?;
     require(distinct == kmers, "a k-mer occurs twice")?;
@@ -79,10 +86,17 @@ impl SliceSink for TallyingSink<'_> {
                 },
             )?;
         }
-        self.shard.add(bucket, |[solid, _]| {
-            solid.kmers.extend(&classes[0].kmers);
-            solid.counts.extend(&classes[0].counts);
-        })
+        // With its seams, the linker works in the fastest cache.
+        let (all, mut start) = (&classes[0], 0);
+        for end in all.seams.iter().map(|&seam| seam as usize).chain([all.len()]) {
+            self.shard.add(bucket, |[solid, _]| {
+                solid.seams.extend((start > 0).then_some(solid.len() as u32));
+                solid.kmers.extend(&all.kmers[start..end]);
+                solid.counts.extend(&all.counts[start..end]);
+            })?;
+            start = end;
+        }
+        Ok(())
     }
 }
 

@@ -107,7 +107,7 @@ fn its_bytes_depend_on_neither_memory_nor_the_processor_and_are_those_of_its_ver
     assert!(cpu::at_every_level(|| cramped.joint_verdict(TABLE)).iter().all(|it| *it == Proven));
     assert_eq!(
         Hash::of(&output[PACKED]).to_string(),
-        "PINNED",
+        "74e0e753304e4b188dbf15e5cf0f7d9a6b4127506e9314a3ccd23d78fbf6b515",
         "raise the version before pinning other bytes"
     );
 }
