@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V7: &str = "f364588b8a436aaff03ccd031572099faffe2667466db8f5fdb0407d8281f8b5";
+const TIDEWATER_V7: &str = "0b421533a270953140bee0eab3ae82cafe8392e52147e80e668b09730f66c1aa";
 const SANDBOX_V7: &str = "5829462d5e8de110d7d63da1e878dd0dfe2fece15aef42326b05f9bf6f1c15d9";
 
 macro_rules! vector {

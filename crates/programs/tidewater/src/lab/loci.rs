@@ -14,7 +14,12 @@ use super::{
     reads::{self, Random, Shape},
 };
 use crate::{
-    format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_workspace, stage::count,
+    format::part::Packer,
+    job::KmerJob,
+    kmer::{BUCKETS, Geometry, dna},
+    plan::COUNT,
+    result::local_workspace,
+    stage::count,
 };
 
 const READ_BASES: u64 = 150;
@@ -28,6 +33,40 @@ struct Loci {
     has_strains: bool,
 }
 
+impl Loci {
+    fn new(shape: Shape, bases: u64, geometry: Geometry) -> Self {
+        let at_coverage = |coverage: u64| (2 * bases / coverage) >> (2 * geometry.m);
+        let abundance = match shape {
+            Shape::Genome | Shape::Hot => Abundance::harmonic(1, at_coverage(reads::COVERAGE)),
+            Shape::Metagenome => Abundance::harmonic(reads::SPECIES, at_coverage(reads::COVERAGE)),
+            Shape::Natural => Abundance::harmonic(natural::SPECIES_MAX, at_coverage(natural::MEAN_COVERAGE)),
+            Shape::Ocean => Abundance::log_normal(reads::OCEAN.sigma, at_coverage(reads::OCEAN.mean)),
+            Shape::Soil => Abundance::log_normal(reads::SOIL.sigma, at_coverage(reads::SOIL.mean)),
+        };
+        Self { abundance, has_strains: matches!(shape, Shape::Ocean | Shape::Soil) }
+    }
+}
+
+fn reads_per_bucket(bases: u64, geometry: Geometry) -> u64 {
+    let starts = READ_BASES + u64::from(geometry.flank) + 1 - u64::from(geometry.k);
+    ((2 * bases) >> (2 * geometry.m)) * starts / READ_BASES
+}
+
+/// The bucket whose minimizer wins wherever it occurs.
+pub(crate) fn busiest_bucket(geometry: Geometry) -> u32 {
+    let priority =
+        |mmer: u64| geometry.priority_of(mmer as u32, dna::reverse_complement(mmer, geometry.m) as u32);
+    (0..BUCKETS).min_by_key(|&bucket| priority(geometry.minimizer_bases(bucket))).expect("there are buckets")
+}
+
+/// FASTA of what the busiest bucket gets of a job of `bases` bases, for k = 31. It lets a small grid meet a large bucket.
+pub fn reads_of_busiest_bucket(shape: Shape, bases: u64) -> Vec<u8> {
+    let (geometry, random) = (Geometry::new(31), &mut Random(1));
+    let (bucket, loci) = (busiest_bucket(geometry), Loci::new(shape, bases, geometry));
+    let record = |_| [b">\n", &read(geometry, bucket, &loci, random)[..], b"\n"].concat();
+    (0..reads_per_bucket(bases, geometry)).flat_map(record).collect()
+}
+
 /// Each mapper's piece for the first reducer, in a job of `bases` bases of reads with the coverage, strains and rate of errors of
 /// `shape`. They have no repeats, tails or bias. The time that it takes grows with that reducer's share alone.
 pub fn first_reducers_pieces(
@@ -37,15 +76,7 @@ pub fn first_reducers_pieces(
     threads: usize,
 ) -> Result<Vec<Piece>, Fault> {
     let job = &KmerJob::new(pipeline)?;
-    let at_coverage = |coverage: u64| (2 * bases / coverage) >> (2 * job.geometry.m);
-    let abundance = match shape {
-        Shape::Genome | Shape::Hot => Abundance::harmonic(1, at_coverage(reads::COVERAGE)),
-        Shape::Metagenome => Abundance::harmonic(reads::SPECIES, at_coverage(reads::COVERAGE)),
-        Shape::Natural => Abundance::harmonic(natural::SPECIES_MAX, at_coverage(natural::MEAN_COVERAGE)),
-        Shape::Ocean => Abundance::log_normal(reads::OCEAN.sigma, at_coverage(reads::OCEAN.mean)),
-        Shape::Soil => Abundance::log_normal(reads::SOIL.sigma, at_coverage(reads::SOIL.mean)),
-    };
-    let loci = &Loci { abundance, has_strains: matches!(shape, Shape::Ocean | Shape::Soil) };
+    let loci = &Loci::new(shape, bases, job.geometry);
     let trial = &Loci { abundance: Abundance::harmonic(1, TRIAL_LOCI), has_strains: false };
     let mut buckets = Vec::new();
     for bucket in job.reducer_buckets(0) {
@@ -53,9 +84,8 @@ pub fn first_reducers_pieces(
             buckets.push(bucket);
         }
     }
-    let starts = READ_BASES + u64::from(job.geometry.flank) + 1 - u64::from(job.geometry.k);
     let mappers = pipeline.stage(COUNT).tasks;
-    let reads = at_coverage(1) * starts / READ_BASES / u64::from(mappers);
+    let reads = reads_per_bucket(bases, job.geometry) / u64::from(mappers);
     in_parallel(mappers, threads, |mapper| {
         map(job, &buckets, loci, reads, mapper.into()).map(Piece::from_bytes)
     })
@@ -68,7 +98,7 @@ fn map(job: &KmerJob, buckets: &[u32], loci: &Loci, reads: u64, seed: u64) -> Re
             (Packer::new(job.params.k, job.packing, usize::MAX, parts), &mut Random(seed));
         for &bucket in buckets {
             for _ in 0..reads {
-                packer.extend(&read(job, bucket, loci, random))?;
+                packer.extend(&read(job.geometry, bucket, loci, random))?;
                 packer.end_sequence();
             }
         }
@@ -82,8 +112,8 @@ fn map(job: &KmerJob, buckets: &[u32], loci: &Loci, reads: u64, seed: u64) -> Re
 }
 
 /// The letters of one read that lie within a flank of the minimizer.
-fn read(job: &KmerJob, bucket: u32, loci: &Loci, random: &mut Random) -> Vec<u8> {
-    let [k, m, flank] = [job.geometry.k, job.geometry.m, job.geometry.flank].map(u64::from);
+fn read(geometry: Geometry, bucket: u32, loci: &Loci, random: &mut Random) -> Vec<u8> {
+    let [k, m, flank] = [geometry.k, geometry.m, geometry.flank].map(u64::from);
     // Errors spoil as many minimizers as they make. One that they make has flanks that no other read shares.
     let is_made_by_error = random.below(BASES_PER_ERROR) < m;
     let locus = if is_made_by_error {
@@ -98,7 +128,7 @@ fn read(job: &KmerJob, bucket: u32, loci: &Loci, random: &mut Random) -> Vec<u8>
         u128::from(genome.below(1 << (2 * flank)) ^ (change % (1 << (2 * flank))))
     });
     let mut bases =
-        left | u128::from(job.geometry.minimizer_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
+        left | u128::from(geometry.minimizer_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
     if random.below(BASES_PER_ERROR + flank) < 2 * flank {
         // One error or two, with about the mean and the variance of independent ones.
         for _ in 0..1 + u64::from(random.below(BASES_PER_ERROR) < flank) {

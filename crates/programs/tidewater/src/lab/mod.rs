@@ -3,14 +3,14 @@
 mod diverse;
 pub(crate) mod forge;
 mod grouped;
-mod loci;
+pub(crate) mod loci;
 mod natural;
 pub(crate) mod reads;
 mod stream;
 
 pub use forge::{Lie, forge, repack, rewrite};
 pub use grouped::{HeldSequence, code_and_check, unpack};
-pub use loci::{first_reducers_pieces, spectrum_of};
+pub use loci::{first_reducers_pieces, reads_of_busiest_bucket, spectrum_of};
 pub use reads::{Shape, SyntheticRead, SyntheticReads};
 pub use stream::{Encoding, write_reads};
 

@@ -134,11 +134,9 @@ fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
 pub fn reads_of_one_bucket(sequences: usize) -> Vec<String> {
     let (geometry, mut random) = (Geometry::new(31), Random(1));
     let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
-    let busiest = (0..BUCKETS)
-        .map(|bucket| geometry.minimizer_bases(bucket))
-        .min_by_key(|&mmer| geometry.priority_of(mmer as u32, dna::reverse_complement(mmer, 11) as u32));
+    let busiest = geometry.minimizer_bases(crate::lab::loci::busiest_bucket(geometry));
     let mut minimizer = Vec::new();
-    dna::write(busiest.unwrap(), 11, &mut minimizer).unwrap();
+    dna::write(busiest, 11, &mut minimizer).unwrap();
     // Few choices near the minimizer, so that paths branch and neighbourhoods straddle blocks.
     let near = ["ACCGTTGACTGAAT", "ACCGTTGACTGAAC", "TTGACAGGCATCGA"];
     let minimizer = String::from_utf8(minimizer).unwrap();
