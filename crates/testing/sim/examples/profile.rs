@@ -93,6 +93,9 @@ struct Options {
     /// Each notary's link, in Mbit/s
     #[arg(long)]
     notary_mbit: Option<f64>,
+    /// One notary's link carries this share of what it says
+    #[arg(long)]
+    slow_notary: Option<f64>,
     /// Each notary's cores
     #[arg(long)]
     notary_cores: Option<u32>,
@@ -207,7 +210,7 @@ impl Options {
         }
         profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
-        profile.sites = self.sites;
+        (profile.sites, profile.slow_notary) = (self.sites, self.slow_notary);
         profile.churn_per_hour = self.churn.unwrap_or(profile.churn_per_hour);
         if let Some(given) = &self.resolution {
             let timing = &mut profile.timing;

@@ -54,6 +54,8 @@ pub struct Profile {
     pub sites: usize,
     /// Each notary's machine, with its share of its site's link.
     pub notary: MachineModel,
+    /// The first notary's link carries this share of what it says.
+    pub slow_notary: Option<f64>,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
     /// A tenth of the lines are under a fifth of the median, a quarter halve in mid-job, and a tenth of the PCs sleep.
@@ -198,6 +200,7 @@ impl Profile {
             },
             churn_per_hour: 0.2 * 3600.0 / unchecked_seconds,
             liars: Liars::Listed(vec![Behaviour::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
+            slow_notary: None,
             has_failing_lines: false,
             liars_rejoin_every: None,
             upload_cores: 4,

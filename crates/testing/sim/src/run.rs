@@ -289,6 +289,9 @@ impl<'a> Running<'a> {
         }
         run.dormant_liars = run.hostile.clone();
         run.grid.step();
+        if let Some(share) = profile.slow_notary {
+            run.grid.set_machine(0, profile.notary.with_links_times(share));
+        }
         run
     }
 
