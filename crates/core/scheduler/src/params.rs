@@ -159,6 +159,8 @@ pub const COMPUTE_RATE_ASSUMED: f64 = 50e6;
 pub const UPLOAD_OVER_EXPECTED: u64 = 4;
 /// Timings take at most one part in this many of a notary's link, if the lines are as fast as the fastest third.
 pub const TIMING_LINK_ONE_IN: f64 = 2.0;
+/// Lines are timed until they carry this many times what the notaries' links do. A shuffle is a few times what crosses those.
+pub const TIMED_OVER_LINK: f64 = 16.0;
 /// A timing that a notary has not reported by then is given up. A shuffle waits no longer for one either.
 pub const TIMING_TIMEOUT: Duration = seconds(10);
 /// A worker is timed again after this long. One that is this many times slower than the median is timed when its
@@ -187,6 +189,8 @@ pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
 pub const INFLOW_OVER_LINK: u64 = 2;
 /// The mappers under way could take this many times what the notaries' links carry (`policy::outflow`). Some have slow lines, or stall.
 pub const OUTFLOW_OVER_LINK: f64 = 4.0;
+/// The reducers that are under way or wait for their seals could fill the notaries' links this many times (`policy::pace`). Their times vary.
+pub const REDUCERS_OVER_LINK: f64 = 2.0;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
 /// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many

@@ -21,6 +21,7 @@ pub(crate) mod inflow;
 pub(crate) mod needs;
 pub(crate) mod outflow;
 pub(crate) mod outsized;
+pub(crate) mod pace;
 pub(crate) mod passes;
 pub(crate) mod placement;
 pub(crate) mod prefetch;

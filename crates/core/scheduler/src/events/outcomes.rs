@@ -127,7 +127,9 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     if estimate::size_factor(state, job, task) > 1 {
         return;
     }
+    let mapped = job.pipeline.shuffled_from(task.stage).and_then(|it| state.stage(job.id, it).all_committed);
     let (now, stage) = (state.now, state.stage_mut(job.id, task.stage));
+    mapped.into_iter().for_each(|mapped| stage.lead_time.push(account, now - mapped.max(started)));
     stage.last_finished = Some(now);
     stage.finishers_started.push(account, started);
     stage.run_time.push(account, took);

@@ -13,7 +13,7 @@ use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
     params::CAPS_LIFETIME,
-    policy::{caps, claims, estimate, shuffle},
+    policy::{caps, claims, estimate, retry, shuffle},
     state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
@@ -133,7 +133,10 @@ fn charge_passing(state: &mut State, job: &Job, account: AccountId, passed: Pass
     if is_known_within || state.is_expecting_runners() {
         return true;
     }
-    let caps = caps::of(state, job, account, &state.jobs[&job.id].passing[&account].assigned);
+    // Most accounts pass a few pieces, and what a reducer is allowed beyond the margin takes a visit to every mapper.
+    let (passing, margins) = (&state.jobs[&job.id].passing[&account], caps::of(state, job, account, &[]));
+    let caps =
+        if passing.is_within(margins) { margins } else { caps::of(state, job, account, &passing.assigned) };
     let passing = state.job_mut(job.id).passing.entry(account).or_default();
     passing.caps = Some((caps, now));
     passing.over_cap_since = (!passing.is_within(caps)).then(|| passing.over_cap_since.unwrap_or(now));
@@ -200,6 +203,9 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
 /// Records that an attempt's runner now holds an output of its task. Without a size, it is that of the ledger's output.
 fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
     let AttemptState { job, task, runner, .. } = state.attempts[&id];
+    if ledger.running_job(job).is_some_and(|job| retry::follows_churn(state, job, &state.attempts[&id])) {
+        state.task_mut(job, task).failures = 0;
+    }
     let kept_bytes = ledger.running_job(job).and_then(|job| {
         let bytes = bytes.or_else(|| estimate::held_bytes(state, job, task))?;
         Some(state.stage(job.id, task.stage).pass.reducers.share_of(bytes, job.pipeline.pieces(task)))

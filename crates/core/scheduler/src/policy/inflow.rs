@@ -30,11 +30,10 @@ pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind,
         return 0;
     }
     let bytes = bytes_read(state, job, task, kind) as f64;
-    // Lines that share a full link are measured as slow, so a timing counts for more. One without any record may be fast too.
+    // Lines that share a full link are measured as slow, so a timing counts for more.
     let fast_rate = state.throughput.fleet().fast_rate;
-    let rate_of = |it: &RunnerState| {
-        it.uplink.timed_rate().or(it.uplink.record().map(|it| it.0)).unwrap_or(f64::INFINITY)
-    };
+    let rate_of =
+        |it: &RunnerState| it.uplink.timed_rate().or(it.uplink.record().map(|it| it.0)).unwrap_or(0.0);
     let rate = state.holders(job, seals::first_read(job, task, kind)).map(rate_of).fold(fast_rate, f64::max);
     let least_s = bytes / rate.min(INFLOW_OVER_LINK as f64 * fast_rate);
     (bytes / least_s.max((age / INFLOW_OVER_LINK as u32).max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64

@@ -9,7 +9,9 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, eviction, inflow, outflow, passes, reach, seals, shares, shuffle, standing, tiny};
+use super::{
+    estimate, eviction, inflow, outflow, pace, passes, reach, seals, shares, shuffle, standing, tiny,
+};
 use crate::{
     params::{
         CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
@@ -60,18 +62,19 @@ struct PlacementSearch<'a> {
     shares: Option<Apportionment>,
 }
 
+/// Whether a queued task has to wait because enough of its stage are under way, however many runners are free.
+pub(crate) fn is_window_full(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> bool {
+    let Queued { task: TaskId { stage, .. }, kind, is_routine, .. } = queued;
+    let has_reducers =
+        || shuffle::has_enough_reducers(state, job, stage) || pace::is_ahead_of_link(state, job, stage);
+    is_routine
+        && (pool == SlotPool::Wide && has_reducers() || tiny::has_enough_attempts(state, job, stage, kind))
+        || queued.is_first_try() && outflow::is_full(state, job, stage)
+}
+
 /// Finds a runner for a queued task.
 pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, share: Share) -> Placement {
     let Queued { task, kind, is_routine, .. } = queued;
-    if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
-        return Placement::Wait;
-    }
-    if is_routine && tiny::has_enough_attempts(state, job, task.stage, kind) {
-        return Placement::Wait;
-    }
-    if queued.is_first_try() && outflow::is_full(state, job, task.stage) {
-        return Placement::Wait;
-    }
     let shares = state.stage(job.id, task.stage).shares.filter(|_| queued.is_first_try());
     let search = PlacementSearch {
         state,
@@ -269,21 +272,24 @@ impl<'a> PlacementSearch<'a> {
             free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
         let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner));
         let free = free.filter(|runner| !self.is_closed(runner));
-        // The least busy may all have had their share, or have full disks, and that is why they are idle.
-        let is_fit = |it: &RunnerState| !self.has_failed(it) && self.has_disk(it) && self.has_quota(it);
-        let unfit = free.clone().position(is_fit).filter(|&unfit| unfit >= SCANNED_MAX).unwrap_or(0);
-        let free = free.skip(unfit).take(SCANNED_MAX);
-        if !includes_everybody && free.clone().all(|runner| self.has_failed(runner) || !self.has_disk(runner))
-        {
-            return self.soonest(true);
-        }
-
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
         // Repairs do not wait for that, unless passes keep every disk full. Nor does the notaries' work: the workers' attempts
         // may be waiting for a withholder that only a notary's read would show.
         let is_urgent = pool == SlotPool::Notary || !self.is_routine && !state.jobs[&job.id].has_passes();
         let is_stalled = state.stage(job.id, task.stage).making == 0 || is_urgent;
+        // The least busy may all have had their share, or have full disks, and that is why they are idle. Perhaps all have, so
+        // a task that can wait looks through a large fleet only once in a tick.
+        let depth = if is_stalled || state.now == state.last_tick { usize::MAX } else { 0 };
+        let is_fit = |it: &RunnerState| !self.has_failed(it) && self.has_disk(it) && self.has_quota(it);
+        let unfit =
+            free.clone().take(depth).position(is_fit).filter(|&unfit| unfit >= SCANNED_MAX).unwrap_or(0);
+        let free = free.skip(unfit).take(SCANNED_MAX);
+        if !includes_everybody && free.clone().all(|runner| self.has_failed(runner) || !self.has_disk(runner))
+        {
+            return self.soonest(true);
+        }
+
         let is_last_resort = || {
             state
                 .fleet

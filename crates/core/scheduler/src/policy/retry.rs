@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
+use assay_liveness::LEASE;
 use assay_protocol::{AttemptKind, FailureKind};
 
 use super::estimate;
 use crate::{
     Outage,
     params::{
-        OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, SMALL_JOBS_DISK_ONE_IN, UNBELIEVED_ONE_IN,
+        OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, SMALL_JOBS_DISK_ONE_IN, SPECULATION_MARGIN,
+        UNBELIEVED_ONE_IN,
     },
     state::{AttemptState, JobState, ReadProgress, RunnerState, SlotPool, State},
 };
@@ -35,6 +37,25 @@ pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: Failure
         FailureKind::DiskFull => is_disk_crowded(),
         _ => false,
     }
+}
+
+/// Whether an attempt replaces an output that had served for longer than an attempt is waited for, and was not slow. Then its PC
+/// has only left, as all do in a long job, and the task's earlier failures are forgotten.
+pub(crate) fn follows_churn(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let soft = state.task(job.id, attempt.task);
+    let served = soft.absence.left_at().unwrap_or(state.now).saturating_sub(soft.held_since);
+    let due_s = (1.0 + SPECULATION_MARGIN) * estimate::quickest_attempt_s(state, job, attempt.task.stage);
+    matches!(attempt.kind, AttemptKind::Restore | AttemptKind::Copy)
+        && soft.slow_for.is_zero()
+        && served > estimate::duration(due_s) + LEASE
+}
+
+/// Whether a reducer still waits for an output that nobody holds. If it comes to nothing meanwhile, a notary would have done no better.
+pub(crate) fn awaits_mappers(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let lacks_unheld = |reading: &ReadProgress| {
+        reading.lacking().any(|index| !state.task(job.id, TaskId::new(reading.stage, index)).available)
+    };
+    attempt.pool == SlotPool::Wide && (job.is_open() || attempt.reading.as_ref().is_some_and(lacks_unheld))
 }
 
 /// The exponential back-off before the next try.

@@ -13,18 +13,20 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, eviction, passes, reach, shuffle};
+use super::{estimate, eviction, pace, passes, reach, shuffle};
 use crate::{
     params::{MAPPERS_AT_ONCE, PLANNED_AMONG_MIN, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
 };
 
 /// Whether a stage is apportioned. It is if it writes or reads a shuffle, and sending its outputs would keep the
-/// workers that have them busy for a noticeable time, and for longer than computing them.
+/// workers that have them busy for a noticeable time, and for longer than computing them. A shuffle that
+/// waits for the notaries' link has time to spare on any line.
 pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
     let send_s = estimate::output_bytes(state, job, stage) as f64 / state.throughput.fleet().typical_rate;
     (job.feeds_a_shuffle(stage) || job.pipeline.shuffled_from(stage).is_some())
         && state.throughput.fleet().are_the_limit
+        && !pace::is_paced(state, job, job.pipeline.shuffled_to(stage).unwrap_or(stage))
         && send_s * estimate::rounds(state, job, stage) > state.rate_window().as_secs_f64()
         && send_s > estimate::compute_s(state, job, stage)
 }

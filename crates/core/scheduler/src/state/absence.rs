@@ -22,6 +22,11 @@ impl Absence {
         self.repaid_at.saturating_sub(self.left_at.unwrap_or(now))
     }
 
+    /// Since when it has had no holder.
+    pub fn left_at(self) -> Option<Duration> {
+        self.left_at
+    }
+
     pub fn is_away(self) -> bool {
         self.left_at.is_some()
     }

@@ -281,6 +281,14 @@ impl FleetState {
 
     /// Changes a runner, if it is here, and keeps the orders and the figures true.
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
+        self.update_unreviewed(id, change);
+        if self.runners.get_mut(&id).is_some_and(|runner| !std::mem::replace(&mut runner.is_stirred, true)) {
+            self.stirred.insert(id);
+        }
+    }
+
+    /// The same for a change that gives the next tick no reason to look at the runner.
+    fn update_unreviewed(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
         let (before, counted) = (ranks_of(runner), CensusEntry::of(runner));
         let (was_willing, cores, was_over_limit) = (runner.is_willing(), runner.cores, runner.is_over_limit);
@@ -298,9 +306,6 @@ impl FleetState {
             *count = if was_over_limit { *count - 1 } else { *count + 1 };
         }
         self.census.replace(counted, CensusEntry::of(runner));
-        if !std::mem::replace(&mut runner.is_stirred, true) {
-            self.stirred.insert(id);
-        }
         let has_changed = (was_willing, cores) != (runner.is_willing(), runner.cores);
         if let Some(account) = runner.account.filter(|_| has_changed) {
             let cores_now = runner.cores;
@@ -341,6 +346,10 @@ impl FleetState {
     /// Stores new figures for a worker's uplink, and its record with its account.
     pub fn set_uplink(&mut self, id: NodeId, uplink: UplinkEstimate) {
         let Some(runner) = self.get(id) else { return };
+        // An idle worker's figures follow the fleet's medians, which move all the time. If that had it reviewed again, it always would be.
+        if uplink.is_at_rest() && uplink.record() == runner.uplink.record() {
+            return self.update_unreviewed(id, |runner| runner.uplink = uplink);
+        }
         if let Some(account) = runner.account.filter(|_| uplink.record() != runner.uplink.record()) {
             self.account(account).uplink = uplink.record();
         }

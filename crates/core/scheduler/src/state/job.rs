@@ -127,6 +127,8 @@ pub(crate) struct StageState {
     pub shortest_time: Option<Duration>,
     /// For how long its first runs say that they have computed, and how many they are. No decision reads it.
     pub computed: (Duration, u32),
+    /// If it reads a shuffle, how long its attempts have taken with their fetching, once every mapper had committed.
+    pub lead_time: RecentMedian<Duration>,
     /// When the attempts that finished last were started.
     pub finishers_started: RecentMedian<Duration>,
     /// When the last of them finished.
@@ -297,8 +299,6 @@ impl JobState {
         self.outage_task.take_if(|task| !job.pipeline.contains(*task));
         self.stages.truncate(2);
         self.stages.extend(fresh.stages.into_iter().skip(2));
-        // In a long upload, honest volunteers come and go. That is no reason to give a reducer to a notary.
-        self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
         self.place = fresh.place;
     }
 

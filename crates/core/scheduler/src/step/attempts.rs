@@ -15,7 +15,7 @@ use crate::{
         claims, estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
-        seals, shares, sources, verdicts,
+        retry, seals, shares, sources, verdicts,
     },
     standstill,
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
@@ -67,12 +67,16 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool, share: Share) -> bo
     let first = state.jobs[&job.id].queues[pool as usize].first().copied();
     let Some(queued) = first.filter(|&it| is_allowed(state, job, pool, it)) else { return false };
     let Queued { task, kind, .. } = queued;
+    let readiness = start(state, job, queued);
+    if readiness == Readiness::Now && placement::is_window_full(state, job, pool, queued) {
+        return false;
+    }
     if state.stage(job.id, task.stage).shares.is_none() && queued.is_first_try() {
         let is_apportioned = shares::is_apportioned(state, job, task.stage);
         state.stage_mut(job.id, task.stage).shares =
             is_apportioned.then(|| shares::apportion(state, job, task.stage));
     }
-    let choice = match start(state, job, queued) {
+    let choice = match readiness {
         Readiness::Now => Some(placement::choose(state, job, pool, queued, share)),
         Readiness::Later => Some(Placement::Skip),
         Readiness::No => None,
@@ -225,7 +229,7 @@ fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Si
     let AttemptState { task, runner, started, is_late, .. } = *attempt;
     match (ledger.running_job(attempt.job), attempt.account, attempt.kind) {
         (Some(job), Some(account), AttemptKind::Audit) => end_audit(state, job, task, account, silence),
-        (Some(job), Some(_), _) if !is_late => state.count_failure(job.id, task, runner),
+        (Some(job), Some(_), _) if !is_late => count_failure(state, job, id),
         _ => {}
     }
     let delay = state.now - started;
@@ -234,6 +238,16 @@ fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Si
         None => state.fleet.penalize(runner, state.now, delay),
     }
     state.end_attempt(id);
+}
+
+/// Counts an attempt that will give no outcome in time against its worker, and against its task unless that had to wait anyway.
+pub(super) fn count_failure(state: &mut State, job: &Job, id: AttemptId) {
+    let attempt @ &AttemptState { task, runner, .. } = &state.attempts[&id];
+    if retry::awaits_mappers(state, job, attempt) {
+        state.avoid(job.id, task, runner);
+    } else {
+        state.count_failure(job.id, task, runner);
+    }
 }
 
 pub(super) fn end_audit(state: &mut State, job: &Job, task: TaskId, auditor: AccountId, why: Silence) {

@@ -11,7 +11,7 @@ use super::{attempts, probation};
 use crate::{
     backstop,
     policy::{
-        estimate, needs, outsized,
+        estimate, needs, outsized, pace,
         placement::{self, Placement, Share},
         reach,
         redo::{attempts as lateness, cut_off, idle_lines, outputs},
@@ -187,7 +187,9 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
     let attempt = &state.attempts[&id];
     let AttemptState { task, kind, runner, .. } = *attempt;
     let is_on_a_staller = lateness::waits_on_a_staller(state, job, attempt);
-    if (is_on_a_staller || idle_lines::is_misplaced(state, job, attempt))
+    if (is_on_a_staller
+        || idle_lines::is_misplaced(state, job, attempt)
+        || pace::is_too_early(state, job, attempt))
         && !backstop::is_rescuer(state, attempt)
     {
         if is_on_a_staller {
@@ -234,7 +236,7 @@ fn give_rival(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId, wait
         // An auditor can have no rival, because only the ledger's draw may name one.
         return attempts::end_late_or_given_up(state, ledger, id);
     }
-    state.count_failure(job.id, task, runner);
+    attempts::count_failure(state, job, id);
     probation::blame_lateness(state, job, id, waited);
     let soft = state.task_mut(job.id, task);
     soft.late_attempts = soft.late_attempts.saturating_add(1);

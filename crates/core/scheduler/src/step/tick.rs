@@ -65,8 +65,9 @@ fn review_runners(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId
 
 /// Renews an attempt's capability when that is due, and its claim on a notary's link.
 fn renew(state: &mut State, job: &Job, id: AttemptId) {
-    let AttemptState { task, kind, runner, capability_expires, started, .. } = state.attempts[&id];
-    state.set_inflow(id, inflow::of_read(state, job, task, kind, state.now - started));
+    let AttemptState { task, kind, runner, capability_expires, started, fetched, .. } = state.attempts[&id];
+    let inflow = inflow::of_read(state, job, task, kind, state.now - started);
+    state.set_inflow(id, if fetched.is_some() { 0 } else { inflow });
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
         let capability = FetchCapability::new(
             job.assigned_pipeline(),

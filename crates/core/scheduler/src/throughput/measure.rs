@@ -20,7 +20,7 @@ use crate::{
         MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
         TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
-    policy::{estimate, outsized},
+    policy::{estimate, outsized, pace},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -89,8 +89,11 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     } else {
         soft.demand.active().collect()
     };
-    // What notaries read over a scarce link says nothing of its holders' lines.
-    let is_held_back = !job.feeds_a_shuffle(stage) && state.throughput.fleet().is_notary_link_scarce();
+    // What notaries read over a scarce link says nothing of its holders' lines. Nor does a shuffle that keeps pace with that link.
+    let is_held_back = match job.pipeline.shuffled_to(stage) {
+        Some(reducers) => pace::is_paced(state, job, reducers),
+        None => state.throughput.fleet().is_notary_link_scarce(),
+    };
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
         if state.task(job.id, id).holders.is_empty() {

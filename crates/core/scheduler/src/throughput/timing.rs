@@ -12,7 +12,7 @@ use assay_protocol::{ToRunner, UPLINK_TIMING_BYTES_MAX};
 use super::Timing;
 use crate::{
     ProposalId,
-    params::{TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
+    params::{TIMED_OVER_LINK, TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -23,7 +23,7 @@ pub(crate) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeI
     for (worker, notary) in overdue.map(|(&worker, timing)| (worker, timing.notary)).collect::<Vec<_>>() {
         finish(state, notary, worker, None);
     }
-    if is_worth_timing(state, ledger) {
+    if is_worth_timing(state, ledger) && !are_enough_timed(state) {
         start_timings(state, reviewed);
     }
     state.throughput.is_timing = !state.throughput.timings.is_empty();
@@ -73,6 +73,13 @@ fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
         bytes >= least_bytes
             && (0..pipeline.stages.len() as u8).any(|stage| pipeline.shuffled_to(stage).is_some())
     })
+}
+
+/// Whether the lines that have been timed could fill the notaries' links many times over. More timings would only take those from the job.
+fn are_enough_timed(state: &State) -> bool {
+    let timed = &state.fleet.census().timed_rates;
+    timed.len() as f64 * timed.median().unwrap_or(0.0)
+        > TIMED_OVER_LINK * state.throughput.fleet().notary_rate
 }
 
 /// Each notary, once for each further timing that it has room for. If they filled its link, they would measure that.

@@ -6,6 +6,7 @@ mod disks;
 mod found_by_seeds;
 mod notary_runs;
 mod outflow;
+mod pace;
 mod passes;
 mod placement;
 mod probation;

@@ -1,0 +1,77 @@
+//! When reducers start, if the notaries' inbound link is what a job waits for: just in time to keep it full.
+//!
+//! A fleet can finish all the reducers in minutes, and the link may need hours for their outputs. Those would wait on PCs that leave.
+//! So the reducers that are under way or wait for their seals are a few times what the link carries while one is made.
+//! `journal/paced-reducers.md` has the figures.
+
+use assay_dataflow::ProofMethod;
+use assay_ledger::Job;
+use assay_liveness::LEASE;
+
+use super::{estimate, seals};
+use crate::{
+    params::{DOWNLINK_WIDTH, GROWTH_ASSUMED, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK, UPLINK_ASSUMED},
+    state::{AttemptState, State},
+};
+
+/// Whether a further reducer's output would only wait for the link.
+///
+/// Outputs that are being read do not count, and nor do late attempts, so neither stallers nor slow senders can fill the window.
+pub(crate) fn is_ahead_of_link(state: &State, job: &Job, reducers: u8) -> bool {
+    let (counts, soft) = (job.counts(reducers), state.stage(job.id, reducers));
+    let unread = counts.current.saturating_sub(counts.proven + (soft.running - soft.making));
+    window(state, job, reducers).is_some_and(|window| soft.making + unread >= window)
+}
+
+/// Whether a reducer should be put off again. It began when its input seemed small, as a pipe's does at first.
+pub(crate) fn is_too_early(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let (stage, is_waiting) = (attempt.task.stage, job.is_open() && attempt.is_making());
+    is_waiting && window(state, job, stage).is_some_and(|it| state.stage(job.id, stage).making / 2 > it)
+}
+
+fn window(state: &State, job: &Job, reducers: u8) -> Option<u32> {
+    let mappers = job.pipeline.shuffled_from(reducers).filter(|_| is_paced(state, job, reducers))?;
+    let to_fill = lead_time_s(state, job, mappers, reducers) / link_s_each(state, job, reducers);
+    Some(REDUCER_WINDOW_MIN.max((REDUCERS_OVER_LINK * to_fill) as u32))
+}
+
+/// Whether a stage is reducers that are proven one by one, and the link needs far longer for them than their shuffle takes.
+pub(crate) fn is_paced(state: &State, job: &Job, reducers: u8) -> bool {
+    let (stage, fleet) = (job.pipeline.stage(reducers), state.throughput.fleet());
+    // A user's kernel may compute for an hour on a few bytes.
+    let is_built_in = stage.proof_method == ProofMethod::Seal && stage.budget.is_none();
+    let Some(mappers) = job.pipeline.shuffled_from(reducers).filter(|_| is_built_in) else { return false };
+    let held_bytes = estimate::rounds(state, job, mappers) * estimate::kept_bytes(state, job, mappers) as f64;
+    let link_s = link_s_each(state, job, reducers) * f64::from(stage.tasks);
+    fleet.is_notary_link_scarce() && link_s > REDUCERS_OVER_LINK * held_bytes / line_rate(state)
+}
+
+fn link_s_each(state: &State, job: &Job, reducers: u8) -> f64 {
+    sealed_bytes(state, job, reducers) / state.throughput.fleet().notary_rate.max(1.0)
+}
+
+/// What the notaries read for each reducer, of its output and of those that are made from it.
+fn sealed_bytes(state: &State, job: &Job, reducers: u8) -> f64 {
+    let read = (reducers..job.stages.len() as u8).filter(|&stage| seals::is_read(job, stage));
+    if read.clone().any(|stage| state.stage(job.id, stage).output_bytes.get().is_none()) {
+        return (estimate::input_bytes(state, job, reducers) / GROWTH_ASSUMED) as f64;
+    }
+    let tasks = |stage| f64::from(job.pipeline.stage(stage).tasks);
+    read.map(|it| estimate::output_bytes(state, job, it) as f64 * tasks(it)).sum::<f64>() / tasks(reducers)
+}
+
+/// The seconds from a reducer's start until its seal can begin. In a large fleet some mapper is always being made again, and is waited for.
+fn lead_time_s(state: &State, job: &Job, mappers: u8, reducers: u8) -> f64 {
+    let unhindered_s = |stage| {
+        let fetch_s =
+            estimate::input_bytes(state, job, stage) as f64 / (DOWNLINK_WIDTH as f64 * line_rate(state));
+        fetch_s + estimate::compute_s(state, job, stage)
+    };
+    let measured = state.stage(job.id, reducers).lead_time.get().unwrap_or_default();
+    (unhindered_s(mappers) + unhindered_s(reducers)).max(measured.as_secs_f64()) + LEASE.as_secs_f64()
+}
+
+/// What a typical uplink can carry. Readers' measurements would say what it is asked for, which is little while the notaries' link is the limit.
+fn line_rate(state: &State) -> f64 {
+    state.fleet.census().timed_rates.median().unwrap_or(UPLINK_ASSUMED)
+}

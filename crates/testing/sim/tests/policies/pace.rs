@@ -1,0 +1,72 @@
+//! A job that lasts far longer than its reducers do, because the notaries' links are scarce.
+
+use super::{outflow::behind_a_slow_link, *};
+
+#[test]
+fn reducers_start_as_the_link_takes_their_outputs() {
+    let mut grid = behind_a_slow_link();
+    let job = grid.submit(job(4e9, 60, 120));
+    let mut most_waiting = 0;
+    wait(&mut grid, |grid| {
+        let tables = grid.job(job).counts(1);
+        most_waiting = most_waiting.max(tables.committed.saturating_sub(tables.proven));
+        tables.proven == 120
+    });
+    assert!(most_waiting < 60, "{most_waiting} tables waited at once");
+    finish(&mut grid, job);
+}
+
+#[test]
+fn reducers_that_began_while_a_pipe_seemed_short_are_put_off() {
+    let (mut grid, model) = (behind_a_slow_link(), job(4e9, 60, 120));
+    let (part_bytes, job) = (model.input_bytes / 60, grid.open_upload(model));
+    let running = |grid: &Sim| grid.activity().jobs.get(&job).map_or(0, |job| job.stages[1].running);
+    grid.extend(job, 0..1, [part_bytes, part_bytes]);
+    wait(&mut grid, |grid| running(grid) == 120);
+    grid.extend(job, 1..60, [part_bytes, 60 * part_bytes]);
+    assert!(grid.run_until(MINUTE, |grid| running(grid) < 60));
+    grid.acknowledge(job);
+    finish(&mut grid, job);
+}
+
+#[test]
+fn an_output_whose_holders_leave_one_after_another_stays_with_the_workers() {
+    let mut grid = behind_a_slow_link();
+    let inwards_only = MachineModel { down_mbit: 0.2, ..MachineModel::NOTARY };
+    (0..3).for_each(|notary| grid.set_machine(notary, inwards_only));
+    let job = grid.submit(job(1e9, 20, 40));
+    wait(&mut grid, |grid| grid.job(job).counts(0).committed == 20);
+    for _ in 0..7 {
+        grid.run_for(2 * MINUTE);
+        let runs = grid.assigned().iter().filter(|it| it.task == FIRST_MAPPER && it.kind.runs_kernel());
+        grid.kill(runs.last().unwrap().who, true);
+    }
+    assert!(grid.job(job).ending.is_none() && attempts(&grid, job, 0, AttemptKind::Adjudicate).is_empty());
+}
+
+#[test]
+fn a_reducer_whose_workers_leave_while_it_waits_for_mappers_stays_with_the_workers() {
+    let mut grid = behind_a_slow_link();
+    let job = grid.submit(job(4e9, 60, 8));
+    wait(&mut grid, |grid| !attempts(grid, job, 1, AttemptKind::Produce).is_empty());
+    for _ in 0..7 {
+        let last = grid.assigned().iter().rfind(|it| it.task == FIRST_REDUCER).unwrap().who;
+        grid.kill(last, true);
+        grid.run_for(MINUTE);
+    }
+    finish(&mut grid, job);
+    assert!(attempts(&grid, job, 1, AttemptKind::Adjudicate).is_empty());
+}
+
+#[test]
+fn a_large_fleet_is_not_all_timed_over_a_scarce_link() {
+    let timing_bytes = [60, 120].map(|workers| {
+        let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+        grid.add_notary(MachineModel { down_mbit: 50.0, up_mbit: 50.0, ..MachineModel::NOTARY });
+        add(&mut grid, workers, MachineModel::HOME);
+        grid.open_upload(job(1e11, 60, 8));
+        grid.run_for(5 * MINUTE);
+        grid.totals().timing_bytes
+    });
+    assert!(timing_bytes[0] > 0 && timing_bytes[1] < timing_bytes[0] * 5 / 4, "{timing_bytes:?}");
+}
