@@ -47,9 +47,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
             {
                 add_holder(state, ledger, id, root, None);
                 // An output that is handed on again and again ends up on a notary.
-                if ledger.running_job(job).is_some_and(|it| state.holders(it, task).any(|it| it.leaving)) {
-                    state.count_failure(job, task, runner);
-                }
+                state.count_failure(job, task, runner);
                 state.end_attempt(id);
             }
         }

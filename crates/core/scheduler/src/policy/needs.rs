@@ -74,8 +74,7 @@ impl TaskNeeds {
         let other = if is_last && job.is_complete() && is_settled() {
             Some(AttemptKind::Publish)
         } else {
-            (needs_handing_over(state, job, id) || needs_second_holder(state, job, id))
-                .then_some(AttemptKind::Copy)
+            needs_handing_over(state, job, id).then_some(AttemptKind::Copy)
         };
         Self { run, is_verdict, read, other }
     }
@@ -204,16 +203,6 @@ pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
             || awaits_storing(job, id)
             || need_to_read(job, id).is_some()
             || is_wanted(state, job, id))
-}
-
-/// Whether a mapper's output would take the notaries' scarce link to make again, and one worker could leave with it.
-fn needs_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
-    let staying = || state.holders(job, id).filter(|it| it.takes_work() && !it.is_on_probation).count();
-    state.fleet.departures > 0
-        && state.task(job.id, id).available
-        && outflow::is_scarce(state, job, id.stage)
-        && is_wanted(state, job, id)
-        && staying() < 2
 }
 
 /// Whether a task with several inputs should wait until earlier stages are repaired. One lie may have spoiled many of

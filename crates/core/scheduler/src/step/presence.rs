@@ -25,7 +25,6 @@ use crate::{
 pub(crate) fn suspect(state: &mut State, id: NodeId) {
     let now = state.now;
     state.fleet.update(id, |runner| _ = runner.suspect_since.get_or_insert(now));
-    state.dirty.extend(state.holdings_of(id));
 }
 
 pub(crate) fn clear_suspicion(state: &mut State, id: NodeId) {
