@@ -7,7 +7,7 @@
 //!
 //! When a holder begins to deliver, the requests for the same pieces that are still waiting elsewhere are cancelled,
 //! so a hedge rarely costs a byte ("tied requests", Dean and Barroso, *The Tail at Scale*, 2013). Two that have both
-//! begun run on until one ends. A holder that has failed cancels nobody's request, so colluders who begin and hang up
+//! begun run on until one ends, unless both are notaries. A holder that has failed cancels nobody's request, so colluders who begin and hang up
 //! in turns get one try each, and cannot keep a reader from an honest holder.
 
 mod request;
@@ -68,6 +68,7 @@ pub enum FetchAction<H> {
 #[derive(Debug)]
 pub struct FetchPlan<H> {
     seed: u64,
+    is_patient: bool,
     pieces: Vec<PieceState<H>>,
     /// How many pieces are not here yet.
     missing: usize,
@@ -153,6 +154,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     pub fn new(pieces: u32, seed: u64) -> Self {
         let mut plan = Self {
             seed,
+            is_patient: false,
             pieces: Vec::new(),
             missing: 0,
             backlog: BTreeSet::new(),
@@ -168,6 +170,11 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         };
         plan.grow(pieces);
         plan
+    }
+
+    /// No job waits for this fetch. So it asks no notary until its workers have failed, or have had a slow line's time.
+    pub fn spare_notaries(&mut self) {
+        self.is_patient = true;
     }
 
     /// There are this many more pieces, of which nothing is known yet. Requests that are open go on.
@@ -243,6 +250,9 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
             if !self.failures.contains_key(&holder) {
                 self.cancel_ties(now, holder);
             }
+        }
+        if self.notaries.contains(&holder) {
+            self.cancel_notaries_behind(now, piece, bytes);
         }
     }
 
@@ -337,8 +347,12 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         // Notaries are trusted to serve their queues in order, and when one is busy so are the rest. So a second notary
         // is asked only in case the first has died, or has the longer queue.
         let at_notaries = || asked().filter(|it| it.is_notary).map(|it| &self.requests[&it.holder]);
+        let is_awaited_worker = |it: &CandidateHolder<H>| {
+            !it.is_notary && self.requests.get(&it.holder).is_some_and(|request| !request.is_overdue(now))
+        };
         let notaries_suffice = at_notaries().any(OpenRequest::is_moving)
-            || at_notaries().filter(|request| request.is_acknowledged()).count() >= NOTARY_QUEUES_MAX;
+            || at_notaries().filter(|request| request.is_acknowledged()).count() >= NOTARY_QUEUES_MAX
+            || self.is_patient && candidates.iter().any(is_awaited_worker);
         let is_usable =
             |it: &&CandidateHolder<H>| it.usage == HolderUse::Unused && !(it.is_notary && notaries_suffice);
         let Some(best) = candidates.iter().filter(is_usable).min_by_key(|candidate| self.score(candidate))
@@ -378,6 +392,17 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
                 if self.requests.get(&other).is_some_and(|request| !request.is_delivering()) {
                     self.withdraw(now, piece, other);
                 }
+            }
+        }
+    }
+
+    /// A notary has sent this many bytes of a piece. Notaries share the grid's scarcest link, so one that is behind it stops.
+    fn cancel_notaries_behind(&mut self, now: Duration, piece: u32, bytes: u64) {
+        for other in self.asked(piece) {
+            let arriving = self.requests.get(&other).and_then(|request| request.arriving);
+            if self.notaries.contains(&other) && arriving.is_some_and(|(it, its)| it == piece && its < bytes)
+            {
+                self.withdraw(now, piece, other);
             }
         }
     }

@@ -33,8 +33,8 @@ pub enum AttemptKind {
     Persist,
     /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
     Publish,
-    /// Fetch an upload's attachments, and keep them. It comes as a [`Prefetch`](crate::Prefetch), and never as an
-    /// [`Assignment`].
+    /// As an [`Assignment`]: fetch a mapper's input from other workers, and keep it. As a [`Prefetch`](crate::Prefetch): the same for
+    /// an upload's attachments. Ends in [`Report::Prefetched`](crate::Report::Prefetched).
     Prefetch,
 }
 
@@ -42,6 +42,11 @@ impl AttemptKind {
     /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
     pub fn runs_kernel(self) -> bool {
         matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Adjudicate)
+    }
+
+    /// Whether it fetches what the task reads.
+    pub fn reads_inputs(self) -> bool {
+        self.runs_kernel() || self == Self::Prefetch
     }
 
     /// Whether it reads the outputs of the task's consumers.
@@ -200,7 +205,7 @@ impl Assignment {
 impl Grant {
     /// What an attempt of this kind needs to fetch.
     pub fn of(kind: AttemptKind, pipeline: &Pipeline, task: TaskId) -> Self {
-        match kind.runs_kernel() {
+        match kind.reads_inputs() {
             true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
             false if kind.is_joint_seal(pipeline, task) => {
                 let (stage, tasks) = pipeline.sealed_tasks(task);

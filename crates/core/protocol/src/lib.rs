@@ -58,7 +58,7 @@ pub use storage::{Copies, DISK_BLOCK_BYTES, Needed, StorageState, in_whole_block
 pub use time_spent::TimeSpent;
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,
-    RELEASE, Versions,
+    RELEASE, SPLIT_COPIES_SINCE, Versions,
 };
 
 /// The paths at which a coordinator answers nodes.

@@ -78,6 +78,16 @@ impl Holding {
     pub fn of_inputs(job: JobId) -> Self {
         Self { job, task: TaskId::new(u8::MAX, u32::MAX), root: Root::REJECTED, kept: Default::default() }
     }
+
+    /// Says that the runner keeps the input of this mapper. These come first in an inventory.
+    pub fn of_split(job: JobId, mapper: u32) -> Self {
+        Self { task: TaskId::new(u8::MAX, mapper), ..Self::of_inputs(job) }
+    }
+
+    /// The mapper whose input this is, if it is no output.
+    pub fn split(&self) -> Option<u32> {
+        (self.task.stage == u8::MAX && self.task.index != u32::MAX).then_some(self.task.index)
+    }
 }
 
 /// What one worker has cost a notary that passes a job's pieces between workers.
@@ -146,7 +156,7 @@ pub enum Report {
     Offer(Capacity),
     /// Notaries only: a part has been saved for an upload that has large attachments. So those are stored, and worth prefetching.
     Saved(JobId),
-    /// All that a [`Prefetch`] named has arrived.
+    /// All that a prefetch named has arrived. A mapper whose input was slow to come says so too, before it runs.
     Prefetched(AttemptId),
     /// Notaries only: the answer to [`ToRunner::TimeUplink`].
     UplinkTimed {

@@ -311,6 +311,17 @@ pub const PREFETCH_ACTIVE_FOR: Duration = seconds(60);
 pub const PREFETCHES_PER_WORKER: usize = 64;
 pub const PREFETCH_DISK_ONE_IN: u64 = 4;
 
+// Copies of the mappers' input (`policy::splits`).
+
+/// How many workers hold a split. When 40% of the fleet vanish at once, 6% of the splits lose all three.
+pub const SPLIT_HOLDERS: usize = 3;
+/// The leader remembers this many, so that those who have left for a night can come back with their disks.
+pub const SPLIT_HOLDERS_REMEMBERED: usize = 3 * SPLIT_HOLDERS;
+/// The grid has one transfer under way for this many accounts, at most.
+pub const SPLIT_TRANSFERS_ONE_IN: usize = 4;
+/// A worker keeps the inputs of 256 tasks, and lists its splits on the first page of its inventory.
+pub const SPLITS_PER_WORKER: usize = 128;
+
 // Failures (`policy::needs`, `policy::retry`).
 
 /// After workers have failed at a task this often, by leaving, stalling or losing it, a notary runs it.

@@ -5,7 +5,7 @@
 //! | Decision | Made in | With the help of |
 //! |---|---|---|
 //! | Which jobs get work | [`admit`] | [`turns`], [`passes`], [`eviction`] |
-//! | Which runner gets a task | [`placement`] | [`shares`], [`shuffle`], [`reach`], [`inflow`], [`tiny`], [`prefetch`], [`sources`] |
+//! | Which runner gets a task | [`placement`] | [`shares`], [`shuffle`], [`reach`], [`inflow`], [`tiny`], [`prefetch`], [`splits`], [`sources`] |
 //! | What is done again | [`redo`] | [`retry`] |
 //!
 //! All three rest on what a task [`needs`], on its [`estimate`]s, and on how far a worker is believed ([`claims`], [`sybils`],
@@ -32,6 +32,7 @@ pub(crate) mod seals;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
 pub(crate) mod sources;
+pub(crate) mod splits;
 mod standing;
 pub(crate) mod sybils;
 #[cfg(test)]

@@ -19,6 +19,7 @@ mod ranking;
 mod read_order;
 mod runner;
 mod skew;
+mod splits;
 mod standstill;
 mod submitters;
 mod takeover;
@@ -52,6 +53,7 @@ pub(crate) use self::{
     quarantine::Quarantine,
     read_order::is_ordered_read,
     runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
+    splits::{SplitCopies, SplitTransfer},
     standstill::{Alarm, Step, Watch, WatchedRead},
     submitters::Submitters,
     takeover::Takeover,
@@ -100,6 +102,7 @@ pub(crate) struct State {
     pub last_attempt: AttemptId,
     pub throughput: Throughput,
     pub prefetches: Prefetches,
+    pub splits: SplitCopies,
     /// Tasks whose needs may have changed.
     pub dirty: BTreeSet<(JobId, TaskId)>,
     /// Tasks that wait for time to pass or a runner to come. Each tick makes them dirty again.
@@ -147,6 +150,7 @@ impl State {
             last_attempt: takeover::first_attempt(start.term),
             throughput: Throughput::default(),
             prefetches: Prefetches::default(),
+            splits: SplitCopies::default(),
             dirty: BTreeSet::new(),
             parked: BTreeSet::new(),
             proposed: BTreeSet::new(),
@@ -268,6 +272,7 @@ impl State {
         self.early_jobs.remove(&id);
         self.throughput.close_job(id);
         self.prefetches.forget_job(id);
+        self.splits.forget_job(id);
         self.proposed.remove(&ProposalId::Fail(id));
         let involved = self.fleet.forget_job(id);
         self.send(involved, ToRunner::Forget(id));

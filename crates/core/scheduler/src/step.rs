@@ -12,6 +12,7 @@ pub(crate) mod presence;
 pub(crate) mod probation;
 mod reconsider;
 mod redo;
+pub(crate) mod splits;
 mod tick;
 
 use assay_ledger::{Command, Job, Ledger};
@@ -48,6 +49,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         handover::tick(state, ledger);
         let reviewed = state.fleet.take_for_review();
         timing::tick(state, ledger, &reviewed);
+        splits::tick(state, ledger, &reviewed);
         tick::run(state, ledger, reviewed);
         prefetch::tick(state, ledger);
     }

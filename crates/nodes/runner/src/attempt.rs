@@ -19,7 +19,10 @@ use assay_protocol::{
     Report, TableAck, TableLocation, TimeSpent,
 };
 use futures::FutureExt;
-use tokio::sync::{OwnedMutexGuard, mpsc};
+use tokio::{
+    sync::{OwnedMutexGuard, mpsc},
+    task::JoinHandle,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -81,7 +84,7 @@ impl Attempt {
     ) -> Self {
         // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
         // kept for the task's other runners, who would otherwise ask a notary.
-        let is_worth_keeping = assignment.kind.runs_kernel()
+        let is_worth_keeping = assignment.kind.reads_inputs()
             && (capability.body.fetched_stage().is_none()
                 || assignment.pipeline.producers(assignment.task).count() > 1);
         let is_background = matches!(assignment.kind, AttemptKind::Audit | AttemptKind::Copy);
@@ -154,6 +157,11 @@ impl Attempt {
                 self.hold(self.assignment.task, table, kept, pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
+            AttemptKind::Prefetch => {
+                self.keep_split().await?;
+                self.inputs().await?;
+                Ok(Report::Prefetched(attempt))
+            }
             _ => {
                 // A notary reads its tallies before it asks for an output.
                 node.attempt_table.note_awaits_store(attempt, true);
@@ -175,12 +183,27 @@ impl Attempt {
     /// restore.
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
         let inputs = self.inputs().await?;
+        let Assignment { task, kind, attempt, ref pipeline, .. } = *self.assignment;
+        let is_mapper = task.stage == pipeline.input_stage() && pipeline.shuffled_to(task.stage).is_some();
+        // An input that came at once costs less to fetch again than to write down.
+        let keeps_split = is_mapper && self.spent.lock().unwrap().fetching >= SAVE_PERIOD;
+        if keeps_split {
+            self.node.report(Report::Prefetched(attempt));
+        }
         let outcome = self.run(&inputs).await?;
         let input_cache = self.input_cache.clone();
         tokio::task::spawn_blocking(move || input_cache.drop_spare_copies());
-        let Assignment { task, kind, .. } = *self.assignment;
+        if keeps_split {
+            drop(self.keep_split());
+        }
         tracing::debug!(?task, ?kind, spent = ?self.spent.lock().unwrap(), "finished an attempt");
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
+    }
+
+    /// Begins to move the task's input to disk, where other workers can copy it for as long as there is room.
+    fn keep_split(&self) -> JoinHandle<()> {
+        let (node, input_cache) = (self.node.clone(), self.input_cache.clone());
+        tokio::task::spawn_blocking(move || input_cache.move_to_disk(&node.output_store))
     }
 
     /// What the scheduler asked for.
@@ -201,7 +224,7 @@ impl Attempt {
     }
 
     /// Fetches what the task reads, waiting for as long as some of it has no holder. Only for attempts that run the
-    /// kernel.
+    /// kernel, and for prefetches.
     pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };

@@ -326,8 +326,10 @@ impl AttemptTable {
         let cores = if state.draining { 0 } else { state.cores };
         // It is read under the lock, so that a later move cannot be reported before there is an outbox.
         let peer = peer();
-        let mut pages =
-            inventory::pages([output_store.holdings(), output_store.unclaimed_inputs()].concat()).into_iter();
+        let mut pages = inventory::pages(
+            [output_store.splits(), output_store.holdings(), output_store.unclaimed_inputs()].concat(),
+        )
+        .into_iter();
         let inventory =
             Inventory { peer, cores, disk_bytes, offer, running, holding: pages.next().unwrap_or_default() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));

@@ -60,8 +60,10 @@ pub fn release() -> String {
     pose.unwrap_or_else(|| assay_protocol::RELEASE.to_owned())
 }
 
-/// The leader gives a task back to a PC that has rebooted within minutes, or not at all.
+/// The leader gives a task back to a PC that has rebooted within minutes, or not at all. Splits are of use until their job ends.
 async fn drop_unclaimed_inputs(node: Arc<RunnerNode>) {
+    let verifying = node.clone();
+    let _ = tokio::task::spawn_blocking(move || verifying.output_store.verify_splits()).await;
     tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
     let _ = tokio::task::spawn_blocking(move || node.output_store.drop_unclaimed_inputs()).await;
     std::future::pending().await

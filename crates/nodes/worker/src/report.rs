@@ -259,6 +259,7 @@ fn describe(alike: &[&RunningAttempt]) -> String {
         AttemptKind::Audit => "Double-checking",
         AttemptKind::Restore => "Redoing",
         AttemptKind::Copy => "Copying the results of",
+        AttemptKind::Prefetch => "Copying the input of",
         _ => "Working on",
     };
     format!("{verb} {} of the \"{}\" step", count(alike.len() as u64, "task"), printable(&alike[0].stage))

@@ -24,7 +24,7 @@ impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
         let node = &mut self.nodes[who];
         let Assignment { job, task, kind, .. } = node.attempts[&id].assignment;
-        let stage = self.jobs[&job].model.stage(task);
+        let (stage, began) = (self.jobs[&job].model.stage(task), node.attempts[&id].issued);
         let seconds = match kind {
             AttemptKind::Seal => stage.seal_cpu_s,
             _ if kind.runs_kernel() => stage.run_cpu_s,
@@ -48,6 +48,10 @@ impl Sim {
         // A real mapper reports because its download takes long.
         if time.is_worth_reporting() || task.stage == 0 && kind.runs_kernel() && seconds > 0.0 {
             self.report(who, Report::Spent { attempt: id, time });
+        }
+        // So may others copy its input.
+        if task.stage == 0 && kind.runs_kernel() && self.now >= began + Duration::from_secs(2) {
+            self.report(who, Report::Prefetched(id));
         }
         self.at(
             shared.max(self.now + Duration::from_secs_f64(seconds)),
@@ -94,7 +98,7 @@ impl Sim {
                 Report::Answer(self.run(who, &attempt).into())
             }
             AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
-            AttemptKind::Prefetch => unreachable!("no model has large attachments"),
+            AttemptKind::Prefetch => Report::Prefetched(id),
             AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
             AttemptKind::SpotCheck | AttemptKind::Seal if self.crashes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }

@@ -62,10 +62,11 @@ impl SimDisk {
     }
 
     pub fn holdings(&self) -> Vec<Holding> {
-        self.outputs
-            .iter()
-            .map(|(&(job, task), &(root, kept, _))| Holding { job, task, root, kept })
-            .collect()
+        let is_split = |(_, task): &OutputKey, pieces: &[_]| task.stage == 0 && !pieces.contains(&None);
+        let splits = self.kept_inputs.iter().filter(|(key, (pieces, _))| is_split(key, pieces));
+        let outputs =
+            self.outputs.iter().map(|(&(job, task), &(root, kept, _))| Holding { job, task, root, kept });
+        splits.map(|(&(job, task), _)| Holding::of_split(job, task.index)).chain(outputs).collect()
     }
 
     pub fn discard(&mut self, key: OutputKey) {

@@ -10,6 +10,11 @@ use crate::{
 };
 
 impl Sim {
+    /// The worker deletes the inputs that it has kept, and tells nobody.
+    pub fn drop_inputs(&mut self, who: NodeIndex) {
+        self.nodes[who].disk.drop_inputs();
+    }
+
     /// What the runner would truthfully send as its inventory.
     pub fn inventory(&self, who: NodeIndex) -> Inventory {
         self.nodes[who].inventory()

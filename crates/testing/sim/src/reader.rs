@@ -127,7 +127,7 @@ fn unknown_piece(root: Root, of: &Assignment, data: &JobData) -> Option<PieceFla
 }
 
 fn pieces_read(of: &Assignment) -> PieceRange {
-    if !of.kind.runs_kernel() {
+    if !of.kind.reads_inputs() {
         return of.kept;
     }
     let piece = of.pipeline.reads(of.task).piece;
@@ -135,7 +135,7 @@ fn pieces_read(of: &Assignment) -> PieceRange {
 }
 
 fn name_in(root: Root, of: &Assignment, data: &JobData) -> PieceName {
-    if of.kind.runs_kernel() {
+    if of.kind.reads_inputs() {
         return data.flaw(root, of.pipeline.reads(of.task).piece);
     }
     u64::from_le_bytes(*root.0.0.first_chunk().expect("a hash is longer"))
@@ -147,7 +147,7 @@ impl Sim {
         let Assignment { job, task, attempt, kind, ref pipeline, .. } = assignment;
         let (stage, read) = match kind {
             AttemptKind::Publish => (None, 0..0),
-            _ if kind.runs_kernel() && task.stage == pipeline.input_stage() => {
+            _ if kind.reads_inputs() && task.stage == pipeline.input_stage() => {
                 let first = assignment.sources.first().map_or(0, |part| part.index);
                 (None, first..first + assignment.sources.len() as u32)
             }
@@ -158,7 +158,7 @@ impl Sim {
             }
         };
         let node = &mut self.nodes[who];
-        let kept = kind.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
+        let kept = kind.reads_inputs().then(|| node.disk.take_inputs((job, task))).flatten();
         let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
         let (pieces, claimed_bytes) = kept.unwrap_or_default();
         let fetch = Fetch {
@@ -174,6 +174,9 @@ impl Sim {
         };
         let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now));
         let mut begun = SimAttempt { assignment, issued: self.now, fetch, reporter, report: None };
+        if stage.is_none() && begun.is_background() {
+            begun.fetch.plan.spare_notaries();
+        }
         begun.grow_to(if begun.assignment.awaits_close { 0 } else { read.len() as u32 });
         node.attempts.insert(attempt, begun);
         self.learn(who, attempt, &sources);
@@ -187,7 +190,7 @@ impl Sim {
         let Some(SimAttempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
         node.disk.release(fetch.claimed_bytes);
         node.disk.close(id);
-        if assignment.kind.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
+        if assignment.kind.reads_inputs() && (fetch.sources() > 1 || fetch.stage.is_none()) {
             let pieces = fetch.inputs.iter().map(|input| input.here).chain(fetch.kept).collect();
             node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
         }
@@ -266,7 +269,8 @@ impl Sim {
         let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
         let is_own = self.has_output(who, who, id, &piece);
         let is_at_hand = input.here == Some(piece.name) || piece.bytes == 0 || is_own;
-        let holders = if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source) };
+        let holders =
+            if is_at_hand { Vec::new() } else { self.ranked(who, assignment.kind, fetch.stage, source) };
         if let Some(stage) = fetch.stage.filter(|_| is_own && assignment.kind.runs_kernel()) {
             let output = (assignment.job, TaskId::new(stage, source.index));
             self.nodes[who].disk.open(output, id);
@@ -287,7 +291,13 @@ impl Sim {
     }
 
     /// A source's holders, in the reader's order of preference.
-    fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source) -> Vec<ListedHolder<u32>> {
+    fn ranked(
+        &self,
+        who: NodeIndex,
+        kind: AttemptKind,
+        stage: Option<u8>,
+        source: &Source,
+    ) -> Vec<ListedHolder<u32>> {
         let with_kind = |peer: &Peer| match index_of(peer.id) {
             at if at == who => None,
             at if self.nodes[at].is_notary => Some((at as u32, HolderKind::Notary)),
@@ -299,7 +309,9 @@ impl Sim {
             return rank_output_holders(holders);
         }
         let (front, back) = self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
-        holders.extend(back.iter().chain(front).map(|&at| (at as u32, HolderKind::Notary)));
+        if kind != AttemptKind::Prefetch {
+            holders.extend(back.iter().chain(front).map(|&at| (at as u32, HolderKind::Notary)));
+        }
         rank_input_holders(holders, INPUT_COPIES_MIN)
     }
 
@@ -319,7 +331,7 @@ impl Sim {
         let (node, at) = (&self.nodes[holder], piece.input as usize);
         let is_using_it = |of: &SimAttempt| {
             (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
-                && of.assignment.kind.runs_kernel()
+                && of.assignment.kind.reads_inputs()
                 && of.fetch.inputs[at].here.is_some()
         };
         self.has_output(holder, reader, id, piece)

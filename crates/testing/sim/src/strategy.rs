@@ -330,6 +330,7 @@ impl Sim {
                 for open in inventory.running.into_iter().map(|capability| capability.body) {
                     let root = self.job(job).task(open.task).root().unwrap_or(Root::REJECTED);
                     self.send_report(who, Report::Copied { attempt: open.attempt, root });
+                    self.send_report(who, Report::Prefetched(open.attempt));
                 }
             }
             Misuse::ClaimOutputs => {

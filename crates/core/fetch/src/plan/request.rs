@@ -95,6 +95,12 @@ impl OpenRequest {
         !self.is_acknowledged() && now >= self.sent + ACKNOWLEDGEMENT_TIMEOUT
     }
 
+    /// Whether an ordinary uplink would have sent it long ago.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        let ordinary_s = HEDGE_DELAY.as_secs_f64() + self.bytes as f64 / ORDINARY_UPLINK as f64;
+        (now - self.sent).as_secs_f64() > HEDGE_SPEEDUP * ordinary_s
+    }
+
     pub fn acknowledge(&mut self) {
         if !self.is_acknowledged() {
             self.state = RequestState::Queued;

@@ -257,6 +257,34 @@ fn a_slow_notary_is_hedged_at_another_only_once_it_has_stopped() {
 }
 
 #[test]
+fn of_two_notaries_that_send_one_piece_the_one_that_is_behind_stops() {
+    let mut harness = Harness::new(1, 10 * MB, []);
+    harness.list(0, &[NOTARY, NOTARY + 1]);
+    assert!(!harness.completes_within(8));
+    harness.behaviour.insert(NOTARY, Behaviour::Silent);
+    while harness.asked().len() < 2 {
+        harness.step();
+    }
+    harness.behaviour.remove(&NOTARY);
+    assert!(harness.completes_within(20));
+    assert!(harness.sent_bytes < 10 * MB + MB / 5, "{}", harness.sent_bytes);
+}
+
+#[test]
+fn a_fetch_that_nobody_waits_for_asks_a_notary_only_once_its_workers_have_failed_or_had_their_time() {
+    let brief = Behaviour::Serves { wait: 50, rate: ORDINARY_UPLINK };
+    for (worker, asked, seconds) in
+        [(brief, 1, 10), (BUSY, 2, 16), (VERY_SLOW, 2, 16), (Behaviour::Refuses, 2, 3)]
+    {
+        let mut harness = Harness::new(1, MB, [(1, worker)]);
+        harness.plan.spare_notaries();
+        harness.list(0, &[1, NOTARY]);
+        assert!(harness.completes_within(seconds), "{worker:?}");
+        assert_eq!(harness.asked(), [1, NOTARY][..asked], "{worker:?}");
+    }
+}
+
+#[test]
 fn dials_are_paced_and_waiting_requests_do_not_use_up_the_slots() {
     let mut harness = Harness::new(2000, MB, (0..2000).map(|holder| (holder, Behaviour::Silent)));
     (0..2000).for_each(|piece| harness.list(piece, &[piece]));

@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger, Refusal};
-use assay_protocol::{AttemptKind, Build, FetchCapability, Holding, Inventory, ToRunner};
+use assay_protocol::{AttemptKind, Build, FetchCapability, Grant, Holding, Inventory, ToRunner};
 use rand::{Rng, RngExt};
 
 use crate::{
     params::{FORGETTINGS_MAX, TAKEOVER_TASKS_PER_STEP, TAKEOVER_UNREAD_PAGES_MAX},
     policy::{claims, estimate, passes, redo::outputs, retry},
     state::{AttemptState, State},
-    step::{attempts, early, prefetch},
+    step::{attempts, early, prefetch, splits},
 };
 
 pub(super) fn take(
@@ -60,10 +60,17 @@ pub(super) fn take(
         runner.unlisted = runner.holdings().collect();
     });
     state.takeover.unread_pages.retain(|&(runner, _)| runner != id);
+    splits::take_inventory(state, ledger, id, &inventory.holding);
     take_holdings(state, ledger, id, inventory.holding);
     let capabilities = inventory.running.into_iter().map(|capability| capability.body);
-    let (prefetches, attempts): (Vec<_>, _) =
+    let (mut prefetches, attempts): (Vec<_>, _) =
         capabilities.partition(|capability| capability.kind == AttemptKind::Prefetch);
+    // An earlier leader's copy of a split is ordered again, if it is still wanted.
+    for copy in prefetches.extract_if(.., |capability| capability.grant != Grant::Attachments) {
+        if !splits::is_of(state, copy.attempt, id) {
+            state.send(vec![id], ToRunner::End(copy.attempt));
+        }
+    }
     prefetch::take_inventory(state, ledger, id, &prefetches);
     take_attempts(state, ledger, id, attempts.into_iter());
 }

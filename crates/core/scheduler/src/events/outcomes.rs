@@ -115,7 +115,7 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     let since = attempt.fetched.or_else(|| redo::attempts::unhindered_since(state, job, attempt));
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
     let output = job.task(task).output.as_ref().filter(|_| attempt.kind != AttemptKind::Audit);
-    let (started, account) = (attempt.started, attempt.account);
+    let AttemptState { started, account, has_copy_of_split, .. } = *attempt;
     if let Some(reducers) = job.pipeline.shuffled_to(task.stage) {
         let pieces = attempt.large_pieces.clone();
         let quorum = SAMPLES_TRUSTED.min(state.fleet.eligible_accounts().len() / 2 + 1);
@@ -132,7 +132,10 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     mapped.into_iter().for_each(|mapped| stage.lead_time.push(account, now - mapped.max(started)));
     stage.last_finished = Some(now);
     stage.finishers_started.push(account, started);
-    stage.run_time.push(account, took);
+    // A run that had a copy of its split would make those that wait for the notaries' link seem late.
+    if !has_copy_of_split || stage.run_time.get().is_none() {
+        stage.run_time.push(account, took);
+    }
     stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));
     // A notary's run may have written witnesses that no worker's has.
     let is_usual = !job.task(task).adjudicated || stage.output_bytes.get().is_none();

@@ -15,7 +15,7 @@ use crate::{
     params::CAPS_LIFETIME,
     policy::{caps, claims, estimate, retry, shuffle},
     state::{Absence, AttemptState, SlotPool, State},
-    step::{attempts, eviction, prefetch},
+    step::{attempts, eviction, prefetch, splits},
     throughput::timing,
 };
 
@@ -53,7 +53,17 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::Saved(job) => prefetch::note_saved(state, ledger, job),
         Report::Prefetched(id) if prefetch::is_of(state, id, runner) => state.prefetches.complete(id),
-        Report::Prefetched(id) => _ = attempts::open(state, runner, id),
+        Report::Prefetched(id) if splits::is_of(state, id, runner) => splits::complete(state, ledger, id),
+        Report::GaveUp { attempt, .. } if splits::is_of(state, attempt, runner) => {
+            splits::give_up(state, attempt)
+        }
+        Report::Prefetched(id) => {
+            if let Some(&AttemptState { job, task, .. }) = attempts::open(state, runner, id)
+                && let Some(job) = ledger.running_job(job)
+            {
+                splits::note_held(state, job, task, runner);
+            }
+        }
         Report::GaveUp { attempt, .. } if prefetch::is_of(state, attempt, runner) => {
             prefetch::fail(state, attempt)
         }
@@ -167,7 +177,10 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
         add_holder(state, ledger, id, said.root, bytes);
         state.task_mut(job, task).last_worker = Some(runner);
     }
-    ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
+    if let Some(job) = ledger.running_job(job) {
+        prefetch::note_ran(state, job, runner);
+        splits::note_held(state, job, task, runner);
+    }
     let command = match ledger.running_job(job).and_then(|job| job.pipeline.stage(task.stage).budget) {
         Some(_) => Command::MeteredAnswer { answer, kind, fuel: state.attempts[&id].fuel },
         None => Command::Answer { answer, kind },

@@ -10,31 +10,32 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::estimate;
+use super::{estimate, splits};
 use crate::{
     params::{COMPUTE_RATE_ASSUMED, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, OUTFLOW_OVER_LINK},
     state::{SlotPool, State},
 };
 
 /// Whether the stage's attempts that are under way fill the links. One that has run late does not count, so stallers cannot.
-pub(crate) fn is_full(state: &State, job: &Job, stage: u8) -> bool {
-    window(state, job, stage).is_some_and(|window| state.stage(job.id, stage).making >= window)
+pub(crate) fn is_full(state: &State, job: &Job, id: TaskId) -> bool {
+    window(state, job, id.stage).is_some_and(|window| state.stage(job.id, id.stage).reading_store >= window)
+        && !splits::is_in_the_fleet(state, job, id)
 }
 
 /// Whether an output has to wait its turn to be made again.
 pub(crate) fn holds_back(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     let stage = state.stage(job.id, id.stage);
     // A pass makes its mappers again as first tries.
-    if kind != AttemptKind::Restore || stage.pass.is_partial() {
+    if kind != AttemptKind::Restore || stage.pass.is_partial() || splits::is_in_the_fleet(state, job, id) {
         return false;
     }
     let Some(window) = window(state, job, id.stage) else { return false };
     if 2 * stage.demand.of(id.index).readers > stage.demand.readers {
         // Most reducers lack it, so it is as urgent as a first try. Those take each place as it comes free, so it gets one more.
-        stage.making > window
+        stage.reading_store > window
     } else {
         // First tries that leave half of the window empty are waiting for something other than the link.
-        stage.making + stage.queued.min(window / 2) >= window
+        stage.reading_store + stage.queued.min(window / 2) >= window
     }
 }
 

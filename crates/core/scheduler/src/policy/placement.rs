@@ -10,7 +10,7 @@ use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
 use super::{
-    estimate, eviction, inflow, outflow, pace, passes, reach, seals, shares, shuffle, standing, tiny,
+    estimate, eviction, inflow, outflow, pace, passes, reach, seals, shares, shuffle, splits, standing, tiny,
 };
 use crate::{
     params::{
@@ -69,7 +69,7 @@ pub(crate) fn is_window_full(state: &State, job: &Job, pool: SlotPool, queued: Q
         || shuffle::has_enough_reducers(state, job, stage) || pace::is_ahead_of_link(state, job, stage);
     is_routine
         && (pool == SlotPool::Wide && has_reducers() || tiny::has_enough_attempts(state, job, stage, kind))
-        || queued.is_first_try() && outflow::is_full(state, job, stage)
+        || queued.is_first_try() && outflow::is_full(state, job, queued.task)
 }
 
 /// Finds a runner for a queued task.
@@ -197,7 +197,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran
-    /// the task before, a holder of its only input, one that is connected to that holder, and one of a small shuffle's workers.
+    /// the task before, a holder of its split or its only input, one that is connected to that holder, and one of a small shuffle's workers.
     fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
         // A joint seal's bytes must cross the line of the sealer's holder wherever the members run. Only a seal can show that it
@@ -230,6 +230,11 @@ impl<'a> PlacementSearch<'a> {
         (last
             .and_then(|id| state.fleet.get(id))
             .filter(|last| is_fit(last, 1) && !standing::would_repeat_its_own_word(state, job, task, last)))
+        .or_else(|| {
+            let local = splits::local_workers(state, job, task).filter(|_| kind.runs_kernel());
+            let others = local.filter(|it| !standing::would_repeat_its_own_word(state, job, task, it));
+            self.earliest(others.filter(|it| is_fit(it, 1)))
+        })
         .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder))))
         .or_else(|| {
             let connected = tiny::connected_runner(state, job, task, kind);

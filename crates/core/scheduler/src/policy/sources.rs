@@ -5,7 +5,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{Peer, Source};
 
-use super::{estimate, prefetch, shuffle};
+use super::{estimate, prefetch, shuffle, splits};
 use crate::{
     params::{CANDIDATES_MAX, HOLDERS_LISTED_MAX},
     state::{RunnerState, State},
@@ -38,10 +38,21 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     Some(Source { index: id.index, root: output.root, table: output.table.clone(), holders: peers(holders) })
 }
 
-/// The input parts of a first-stage task. Each is listed with the workers that have run the task before.
+/// The input parts of a first-stage task. Each is listed with the workers that keep a copy, or else with those that have run the task.
 pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
-    let holders =
-        input_holders(state, job, id, state.task(job.id, id).holders.iter().map(|&(holder, _)| holder));
+    let soft = state.task(job.id, id);
+    let mut holders = peers(splits::local_workers(state, job, id));
+    if holders.is_empty() {
+        holders = input_holders(state, job, id, soft.holders.iter().map(|&(holder, _)| holder));
+    } else if state.attempts_at(job.id, id).any(|attempt| attempt.is_late) {
+        // One of them may be why the attempt before this one is late.
+        holders.clear();
+    }
+    parts_from(job, id, holders)
+}
+
+/// The same parts, each listed with these workers.
+pub(crate) fn parts_from(job: &Job, id: TaskId, holders: Vec<Peer>) -> Vec<Source> {
     let source = |index: u32| {
         let table = job.part(index);
         Source { index, root: table.root(), table: Some(table), holders: holders.clone() }

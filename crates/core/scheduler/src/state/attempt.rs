@@ -40,6 +40,8 @@ pub(crate) struct AttemptState {
     pub reading: Option<ReadProgress>,
     /// Whether it may be reading from other workers, who could make it fail.
     pub reads_from_workers: bool,
+    /// When it began, its worker or another had a copy of its input (`policy::splits`).
+    pub has_copy_of_split: bool,
     /// One of its inputs has had to be made again. The attempt gets extra time for that only once, or attackers could
     /// extend it for ever by losing inputs.
     pub has_waited_for_repair: bool,

@@ -15,7 +15,7 @@ use crate::{
         claims, estimate, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
-        retry, seals, shares, sources, verdicts,
+        retry, seals, shares, sources, splits, verdicts,
     },
     standstill,
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
@@ -117,7 +117,8 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
     let may_replace = kind == AttemptKind::Adjudicate
         || kind == AttemptKind::Produce && logged.status != OutputStatus::Current;
     let mut sources = announce::sources_for(state, job, task, kind);
-    if kind.runs_kernel() && task.stage == job.pipeline.input_stage() && state.fleet.is_blamed(to) {
+    let is_awaited = kind.runs_kernel() && !kind.is_background(&job.pipeline, task);
+    if is_awaited && task.stage == job.pipeline.input_stage() && state.fleet.is_blamed(to) {
         // Only notaries can hold it up then, so it has no excuse.
         Arc::make_mut(&mut sources).iter_mut().for_each(|part| part.holders.clear());
     }
@@ -178,6 +179,7 @@ pub(crate) fn begin(
         cost: inflow::cost(state, job, task, kind),
         reading: claims::reading(state, job, task, kind, on),
         reads_from_workers: true,
+        has_copy_of_split: splits::is_in_the_fleet(state, job, task),
         has_waited_for_repair: false,
         is_overtaken: false,
         clock_start: state.now,

@@ -197,6 +197,7 @@ pub(crate) fn evict(state: &mut State, runner: NodeId, job: JobId) {
     if state.jobs[&job].admission == Admission::Tiny {
         lost.into_iter().for_each(|task| state.count_failure(job, task, runner));
     }
+    state.splits.retain_of(runner, |(of, _)| of != job);
     state.fleet.update(runner, |runner| runner.has_deleted = true);
     state.send(vec![runner], ToRunner::Forget(job));
 }

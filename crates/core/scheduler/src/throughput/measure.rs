@@ -120,7 +120,11 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         }
         let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
         let claimed = demand.claimed();
-        let is_held_back = is_held_back || demand.is_yet_to_be_asked_for(outsized::may_be_announced(job, id));
+        // Until a mapper's output is announced its only reader is a spot check, which shares that link with the upload.
+        let is_announced = outsized::may_be_announced(job, id);
+        let is_held_back = is_held_back
+            || !is_announced && state.throughput.fleet().is_notary_link_scarce()
+            || demand.is_yet_to_be_asked_for(is_announced);
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
         let task = state.task(job.id, id);
@@ -240,11 +244,11 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
     let credible =
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
     let are_the_limit = 2 * census.underused as usize <= census.measured_rates.len();
-    let timed_rate = census.timed_rates.median().filter(|_| !are_the_limit).unwrap_or(0.0);
+    let timed_rate = census.timed_rates.median();
     FleetUplinks {
         typical_rate,
-        line_rate: typical_rate.max(timed_rate),
-        timed_total_rate: timed_rate * census.serving() as f64,
+        line_rate: typical_rate.max(timed_rate.unwrap_or(UPLINK_ASSUMED)),
+        timed_total_rate: timed_rate.unwrap_or(0.0) * census.serving() as f64,
         fresh_rate,
         fast_rate: quantile(2.0 / 3.0).max(typical_rate),
         total_rate,

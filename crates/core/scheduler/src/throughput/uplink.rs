@@ -121,9 +121,9 @@ impl UplinkEstimate {
 pub(crate) struct FleetUplinks {
     /// The median.
     pub typical_rate: f64,
-    /// What the median line can carry. Readers of tiny pieces get far less, so their measurements do not lower it.
+    /// What the median line can carry. Readers get only what they ask for, so their measurements do not lower it.
     pub line_rate: f64,
-    /// What all lines carry by their timings, if most deliver far less than that. Otherwise zero.
+    /// What all lines carry by their timings. Zero if none has been timed.
     pub timed_total_rate: f64,
     /// What readers can expect of a new holder. It is no more than the median.
     pub fresh_rate: f64,

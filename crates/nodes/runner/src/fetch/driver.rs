@@ -18,7 +18,7 @@ use tokio::{sync::mpsc, time::Sleep};
 use super::Fetcher;
 use crate::{
     links::AwaitedReply,
-    transfer::{PieceLocation, PullError, PullEvent, WantedPiece},
+    transfer::{FIRST_CREDIT_BYTES, PieceLocation, PullError, PullEvent, WantedPiece},
 };
 
 /// What a fetch's progress reports describe.
@@ -103,6 +103,11 @@ impl<'a> FetchDriver<'a> {
             event_sender,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }
+    }
+
+    /// See [`FetchPlan::spare_notaries`].
+    pub fn spare_notaries(&mut self) {
+        self.plan.spare_notaries();
     }
 
     pub fn slots(&self) -> usize {
@@ -316,6 +321,14 @@ impl<'a> FetchDriver<'a> {
         match event {
             RequestEvent::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
             RequestEvent::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
+            // A busy notary begins many replies while each awaits its first credit, and then serves them one by one. To take that
+            // for a transfer that has stopped would have a second notary send the same part.
+            RequestEvent::Pull(PullEvent::Receiving { at: 0, bytes: ..=FIRST_CREDIT_BYTES })
+                if self.reporting == Reporting::Silent
+                    && self.fetcher.client.node.roster().is_notary(holder) =>
+            {
+                self.plan.queued(now, holder)
+            }
             RequestEvent::Pull(PullEvent::Receiving { at, bytes }) => {
                 let slot = *request.arriving.insert(request.slots[at].0);
                 self.plan.receiving(now, holder, slot, bytes);

@@ -29,7 +29,7 @@ use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{Pipeline, TaskId};
-use assay_protocol::{Missing, Peer, Source, is_shared_attachment};
+use assay_protocol::{AttemptKind, Missing, Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::{SourceUpdate, Sources};
@@ -211,9 +211,17 @@ impl Fetcher<'_> {
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
         let mut driver = FetchDriver::new(self, inputs.len(), Reporting::Silent);
+        if kind == UploadKind::Part && reader.is_background {
+            driver.spare_notaries();
+        }
+        // A copy of a split exists to spare the notaries' link.
+        let is_copy = kind == UploadKind::Part && reader.kind == AttemptKind::Prefetch;
         for (slot, (name, mut holders)) in inputs.into_iter().enumerate() {
             holders.retain(|holder| holder.id != node.key.id());
-            holders.extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
+            if !is_copy {
+                holders
+                    .extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
+            }
             driver.want(slot, WantedPiece::new(PieceLocation::Input(kind), name), &holders);
         }
         while !driver.is_complete() {

@@ -55,7 +55,7 @@ impl Sources {
     pub fn new(assignment: &Assignment, updates: mpsc::UnboundedReceiver<SourceUpdate>) -> Self {
         let Assignment { task, kind, pipeline, sources, .. } = assignment;
         let indexes = match pipeline.producer_stage(task.stage) {
-            _ if !kind.runs_kernel() => kind.outputs_read(pipeline, *task).1,
+            _ if !kind.reads_inputs() => kind.outputs_read(pipeline, *task).1,
             Some(_) => pipeline.reads(*task).producers,
             // Only the assignment says which parts the task's split has.
             None => sources.first().map_or(0..0, |first| first.index..first.index + sources.len() as u32),

@@ -6,7 +6,10 @@ use std::{
     collections::{HashMap, HashSet},
     fs::OpenOptions,
     io::{self, Write},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use assay_commitment::{Decoder, Extent, Piece, PieceRef, Position};
@@ -31,7 +34,7 @@ pub struct InputCache {
     /// The free end of the shared file.
     shared: Mutex<Option<Extent>>,
     /// Its pieces may wait for hours, so they take no memory.
-    is_on_disk: bool,
+    is_on_disk: AtomicBool,
     /// Present if its pieces are to outlive the process.
     index: Option<Mutex<InputIndex>>,
     /// What an earlier process left, until an attempt wants it.
@@ -60,7 +63,30 @@ pub enum Backing {
 
 impl InputCache {
     pub fn on_disk() -> Self {
-        Self { is_on_disk: true, ..Self::default() }
+        Self { is_on_disk: true.into(), ..Self::default() }
+    }
+
+    pub(super) fn is_on_disk(&self) -> bool {
+        self.is_on_disk.load(Relaxed)
+    }
+
+    /// Keeps its pieces on disk from now on, so that it need not be evicted for memory. Those that would fill over half of the disk are
+    /// dropped. Blocks.
+    pub fn move_to_disk(&self, output_store: &OutputStore) {
+        self.is_on_disk.store(true, Relaxed);
+        let pieces: Vec<_> = self.pieces.lock().unwrap().values().map(|(piece, _)| piece.clone()).collect();
+        for (piece, bytes) in pieces.iter().filter_map(|piece| Some((piece, piece.in_memory()?))) {
+            let moved = output_store.allocate_spare_disk(piece.name().bytes).and_then(|mut allocation| {
+                let at = new_file(output_store).ok()?;
+                std::fs::write(&*at.file, bytes).ok()?;
+                allocation.note_written();
+                self.list(output_store, piece.name(), &at);
+                Some((piece.moved_to(at), Backing::Allocated(allocation)))
+            });
+            let mut pieces = self.pieces.lock().unwrap();
+            pieces.remove(&piece.name());
+            pieces.extend(moved.map(|moved| (piece.name(), moved)));
+        }
     }
 
     pub(super) fn saved_in(index: InputIndex, recovered: Vec<ListedPiece>) -> Self {
@@ -147,7 +173,7 @@ impl InputCache {
     }
 
     fn make_room(&self, output_store: &OutputStore, name: PieceRef) -> io::Result<(Decoder, Backing)> {
-        if !self.is_on_disk
+        if !self.is_on_disk()
             && let Some(allocation) = output_store.allocate(&output_store.input_memory, name.bytes)
         {
             return Ok((Decoder::new(name, None), Backing::Allocated(allocation)));
@@ -162,11 +188,15 @@ impl InputCache {
             *shared = Some(Extent { offset: at.offset + name.bytes, ..at.clone() });
             at
         };
+        self.list(output_store, name, &at);
+        Ok((Decoder::new(name, Some(at)), Backing::Allocated(allocation)))
+    }
+
+    /// Notes for the next process where a piece is. Without the entry, a restart only costs this piece.
+    fn list(&self, output_store: &OutputStore, name: PieceRef, at: &Extent) {
         if let Some(index) = &self.index {
-            // Without the entry, a restart only costs this piece.
             let _ = index.lock().unwrap().list(output_store.scratch(), &[(name, at.clone())]);
         }
-        Ok((Decoder::new(name, Some(at)), Backing::Allocated(allocation)))
     }
 
     /// Reads every piece through, and drops those that fail, naming any output that they belong to. Blocks.

@@ -213,7 +213,7 @@ impl OutputStore {
         self.input_caches
             .lock()
             .unwrap()
-            .retain(|((job, _), it)| jobs.contains_key(job) || it.is_unclaimed());
+            .retain(|((job, _), it)| jobs.contains_key(job) || it.is_unclaimed() || it.is_on_disk());
         let mut holdings = Vec::new();
         for (&job, job_outputs) in jobs.iter() {
             let outputs = job_outputs.outputs.lock().unwrap();
@@ -256,7 +256,8 @@ impl OutputStore {
             None => Arc::default(),
         };
         if input_caches.len() >= INPUT_CACHES_MAX {
-            input_caches.pop_front();
+            let oldest = input_caches.iter().position(|(_, it)| !it.is_on_disk());
+            input_caches.remove(oldest.unwrap_or(0));
         }
         input_caches.push_back((reader, input_cache.clone()));
         input_cache
@@ -267,6 +268,27 @@ impl OutputStore {
         let input_caches = self.input_caches.lock().unwrap();
         let jobs = input_caches.iter().filter(|(_, it)| it.is_unclaimed()).map(|&((job, _), _)| job);
         BTreeSet::from_iter(jobs).into_iter().map(Holding::of_inputs).collect()
+    }
+
+    /// For an inventory, the mappers whose inputs are kept on disk, or were by an earlier process.
+    pub fn splits(&self) -> Vec<Holding> {
+        let input_caches = self.input_caches.lock().unwrap();
+        let splits = input_caches
+            .iter()
+            .filter(|((_, task), it)| task.stage == 0 && (it.is_on_disk() || it.is_unclaimed()));
+        splits.map(|&((job, task), _)| Holding::of_split(job, task.index)).collect()
+    }
+
+    /// Takes in the splits that an earlier process left, so that other workers can copy them. Blocks.
+    pub fn verify_splits(&self) {
+        let left = |((_, task), it): &(ReadingTask, Arc<InputCache>)| {
+            (task.stage == 0 && it.is_unclaimed()).then(|| it.clone())
+        };
+        let splits: Vec<_> = self.input_caches.lock().unwrap().iter().filter_map(left).collect();
+        for split in splits {
+            split.move_to_disk(self);
+            split.verify_recovered();
+        }
     }
 
     /// Deletes the inputs that an earlier process left, if no attempt has wanted them.
@@ -284,23 +306,27 @@ impl OutputStore {
         self.disk.limit()
     }
 
-    /// Makes room if need be, at the expense of the oldest input caches that no attempt is using.
+    /// Makes room in memory if need be, at the expense of the oldest input caches that no attempt is using.
     fn allocate(&self, budget: &ByteBudget, bytes: u64) -> Option<Allocation> {
         while bytes <= budget.limit() {
             if let Some(allocation) = budget.allocate(bytes) {
                 return Some(allocation);
             }
-            if !self.evict_input_cache() {
+            if !self.evict_idle_cache(|input_cache| !input_cache.is_on_disk()) {
                 break;
             }
         }
         None
     }
 
-    /// Deletes the oldest input cache that no attempt is using. Returns whether there was one.
+    /// Deletes the oldest input cache that no attempt is using, and a split only if there is no other. Returns whether there was one.
     fn evict_input_cache(&self) -> bool {
+        self.evict_idle_cache(|input_cache| !input_cache.is_on_disk()) || self.evict_idle_cache(|_| true)
+    }
+
+    fn evict_idle_cache(&self, may_go: impl Fn(&InputCache) -> bool) -> bool {
         let mut input_caches = self.input_caches.lock().unwrap();
-        let idle = input_caches.iter().position(|(_, input_cache)| Arc::strong_count(input_cache) == 1);
+        let idle = input_caches.iter().position(|(_, it)| Arc::strong_count(it) == 1 && may_go(it));
         let evicted = idle.and_then(|idle| input_caches.remove(idle));
         drop(input_caches);
         evicted.is_some()

@@ -12,6 +12,7 @@ mod mute;
 mod prefetch;
 mod serving;
 mod side_inputs;
+mod splits;
 mod through;
 mod toy;
 

@@ -18,6 +18,7 @@ mod shuffle;
 mod sizes;
 mod sources;
 mod speculation;
+mod splits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
