@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::params::MEMORY;
+use crate::{SeenWaits, params::MEMORY};
 
 /// One probe that was answered.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +19,7 @@ pub struct Probe {
 }
 
 /// How long a probe waited, beyond what the empty path takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Queues {
     /// On the way to the server.
     pub up: Duration,
@@ -35,6 +35,9 @@ pub struct QueueGauge {
     period_began: Duration,
     /// What the server's clock is ahead of `sent_at`, in seconds, when there is no queue.
     offset: f64,
+    /// When the server last said that its site had no queue, in each direction.
+    site_empty_at: [Option<Duration>; 2],
+    seen: SeenWaits,
 }
 
 impl QueueGauge {
@@ -52,6 +55,24 @@ impl QueueGauge {
         self.offset = apparent - up;
         let up = Duration::from_secs_f64(up).min(both);
         Queues { up, down: both - up }
+    }
+
+    /// Like [`measure`](Self::measure), less the queues that the server says its site has.
+    pub fn measure_own(&mut self, probe: Probe, site: Queues) -> Queues {
+        let all = self.measure(probe);
+        for (direction, (wait, at_site)) in [(all.up, site.up), (all.down, site.down)].into_iter().enumerate()
+        {
+            let empty_at = &mut self.site_empty_at[direction];
+            *empty_at = at_site.is_zero().then_some(probe.sent_at).or(*empty_at);
+            // A gauge that has never seen the site empty takes its queue for a part of the path.
+            self.seen[direction] = empty_at.filter(|&at| probe.sent_at < at + MEMORY).map(|_| wait);
+        }
+        Queues { up: all.up.saturating_sub(site.up), down: all.down.saturating_sub(site.down) }
+    }
+
+    /// The whole waits of the latest such probe.
+    pub fn seen(&self) -> SeenWaits {
+        self.seen
     }
 }
 
@@ -76,6 +97,22 @@ mod tests {
             assert_eq!(read(gauge, 2, clock_ahead, 30, 50), [0, 0]);
             assert_eq!(read(gauge, 3, clock_ahead, 30, 250), [0, 200]);
         }
+    }
+
+    #[test]
+    fn the_sites_queue_is_left_out_and_is_reported_only_by_a_gauge_that_has_seen_it_empty() {
+        let ms = Duration::from_millis;
+        let probe = |second: u64, up| Probe {
+            sent_at: ms(1000 * second),
+            answered_at: ms(1000 * second + up),
+            round_trip: ms(up + 50),
+        };
+        let (full, mut old, mut new) =
+            (Queues { up: ms(80), down: ms(0) }, QueueGauge::default(), QueueGauge::default());
+        old.measure_own(probe(0, 30), Queues::default());
+        assert_eq!([110, 210].map(|up| old.measure_own(probe(1, up), full).up.as_millis()), [0, 100]);
+        new.measure_own(probe(1, 110), full);
+        assert_eq!([old, new].map(|it| it.seen()[0].map(|wait| wait.as_millis())), [Some(180), None]);
     }
 
     #[test]

@@ -53,6 +53,8 @@ pub struct Governor {
     steps_since_cut: u32,
     /// The most that the line has carried with no queue.
     best: f64,
+    /// It has lately sent enough to have made a queue itself.
+    is_busy: bool,
     /// The latest sample of each turn.
     samples: Vec<Sample>,
     /// The sample that had the median wait, after each of the last few arrivals.
@@ -66,6 +68,7 @@ impl Default for Governor {
             rate_min: RATE_MIN,
             steps_since_cut: STEPS_TO_FULL_GROWTH,
             best: 0.0,
+            is_busy: false,
             samples: Vec::new(),
             medians: VecDeque::new(),
         }
@@ -83,6 +86,11 @@ impl Governor {
         self.rate as u64
     }
 
+    /// What a wait says of the server's site. If queues of the workers' own making counted, each would let the others make longer ones.
+    pub fn evidence(&self, wait: Duration) -> Option<Duration> {
+        (!self.is_busy || wait <= QUEUE_MAX).then_some(wait)
+    }
+
     /// Moves the rate.
     pub fn observe(&mut self, sample: Sample) {
         self.samples.retain(|other| other.turn != sample.turn && other.at + STALE_AFTER > sample.at);
@@ -97,6 +105,7 @@ impl Governor {
 
         let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
         let sent = rate_between(oldest, sample);
+        self.is_busy = sent.is_some_and(|sent| sent > allowed.max(FIRST_RATE) / CUT_FACTOR_MAX);
         if median.queue > QUEUE_MAX {
             // A worker that is sending little has little to yield, so it can wait to see that this is no hiccup.
             if sent.is_some_and(|sent| sent < allowed / CUT_FACTOR_MAX) && self.samples[0].queue <= QUEUE_MAX

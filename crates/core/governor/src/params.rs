@@ -12,6 +12,10 @@ pub(crate) const QUEUE_MAX: Duration = Duration::from_millis(15);
 pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// A turn whose probes have gone unanswered for this long is left out.
 pub(crate) const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A worker's report counts towards a site's queue for this long. A busy worker sends each server one in every three periods.
+pub(crate) const REPORT_LIFETIME: Duration = Duration::from_millis(400);
+/// A site's queue is taken to be as long as it was at its longest in this time.
+pub(crate) const SITE_QUEUE_HELD: Duration = Duration::from_secs(2);
 
 const _: () = {
     // A cut is seen by several probes before the next, and one lost probe leaves no turn out.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
+use assay_governor::SeenWaits;
 use assay_https::tls::Identity;
 use assay_limits::{RateLimiter, WireBytes};
 use assay_protocol::{INTRODUCERS_MAX, Peer};
@@ -205,9 +206,10 @@ impl Endpoint {
         self.0.udp.as_ref().is_some_and(|udp| !udp.rendezvous.registrations.lock().unwrap().is_empty())
     }
 
-    /// Reads an introducer's clock, with one small datagram each way. Returns `None` if either is lost.
-    pub async fn read_clock(&self, introducer: SocketAddr) -> Option<ClockReading> {
-        survey::read_clock(&self.0.udp.as_ref()?.rendezvous, introducer).await
+    /// Reads an introducer's clock, with one small datagram each way. Returns `None` if either is lost. It is told the
+    /// `waits` of the last such reading.
+    pub async fn read_clock(&self, introducer: SocketAddr, waits: SeenWaits) -> Option<ClockReading> {
+        survey::read_clock(&self.0.udp.as_ref()?.rendezvous, introducer, waits).await
     }
 
     /// Closes every connection, and tells the peers so.

@@ -36,7 +36,7 @@ pub fn introduce(datagram: &[u8]) -> bool {
 
 /// An honest signal of each kind, for [`introduce`].
 pub fn signals() -> Vec<Vec<u8>> {
-    let encode = |body| Signal { nonce: [7; 8], body }.encode();
+    let encode = |body| Signal::new([7; 8], body).encode();
     let seen = WORKERS.map(|worker| answer(worker, &encode(Body::Hello(None))).unwrap().1.body);
     let [Body::Seen { pass, .. }, Body::Seen { address, pass: theirs, .. }] = seen else { unreachable!() };
     let callee = Handle { introducer: address, address, expires: theirs.expires, tag: theirs.tag };

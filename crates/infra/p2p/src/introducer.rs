@@ -16,6 +16,7 @@ use std::{
 };
 
 use assay_commitment::SecretKey;
+use assay_governor::{Queues, SiteQueues};
 use assay_limits::TokenBucket;
 use assay_protocol::{Handle, network_of};
 use quinn::{
@@ -145,6 +146,7 @@ pub(crate) struct Desk {
     started: Instant,
     unproven: Vec<TokenBucket>,
     proven: Vec<TokenBucket>,
+    site: SiteQueues,
 }
 
 impl Desk {
@@ -154,6 +156,7 @@ impl Desk {
             started: Instant::now(),
             unproven: vec![TokenBucket::new(UNPROVEN_PER_SECOND, UNPROVEN_BURST); BUCKETS],
             proven: vec![TokenBucket::new(PROVEN_PER_SECOND, PROVEN_PER_SECOND); BUCKETS],
+            site: SiteQueues::default(),
         }
     }
 
@@ -165,7 +168,7 @@ impl Desk {
         now: SystemTime,
         held: Duration,
     ) -> Option<(SocketAddr, Signal)> {
-        let Signal { nonce, body } = Signal::decode(datagram)?;
+        let Signal { nonce, body, waits } = Signal::decode(datagram)?;
         let minute =
             (now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_secs() / 60) as u32;
         let is_proven = match body {
@@ -189,14 +192,25 @@ impl Desk {
             }
             _ => return None,
         };
-        let reply = Signal { nonce, body };
+        let mut reply = Signal::new(nonce, body);
+        if matches!(body, Body::Seen { .. }) {
+            let now = self.started.elapsed();
+            if is_proven && waits != [None; 2] {
+                self.site.report(now, self.bucket_of(from) as u16, waits);
+            }
+            let Queues { up, down } = self.site.get(now);
+            reply.waits = [up, down].map(|wait| (!wait.is_zero()).then_some(wait));
+        }
         (reply.encode().len() < datagram.len() && self.admit(from, is_proven)).then_some((to, reply))
     }
 
+    fn bucket_of(&self, address: SocketAddr) -> usize {
+        u64::from_le_bytes(self.key.tag(("bucket", network_of(address.ip())))) as usize % BUCKETS
+    }
+
     fn admit(&mut self, from: SocketAddr, is_proven: bool) -> bool {
-        let buckets = if is_proven { &mut self.proven } else { &mut self.unproven };
-        let hash = u64::from_le_bytes(self.key.tag(("bucket", network_of(from.ip()))));
-        let bucket = &mut buckets[hash as usize % BUCKETS];
+        let at = self.bucket_of(from);
+        let bucket = if is_proven { &mut self.proven[at] } else { &mut self.unproven[at] };
         let is_admitted = bucket.balance() >= 1.0;
         if is_admitted {
             bucket.spend(1.0);
@@ -249,7 +263,7 @@ mod tests {
 
         fn send(&mut self, from: SocketAddr, body: Body) -> Option<(SocketAddr, Body)> {
             let (to, reply) =
-                self.desk.answer(from, &Signal { nonce: [7; 8], body }.encode(), self.now, Duration::ZERO)?;
+                self.desk.answer(from, &Signal::new([7; 8], body).encode(), self.now, Duration::ZERO)?;
             Some((to, reply.body))
         }
 
@@ -281,6 +295,24 @@ mod tests {
             // A peer knows the callee's handle, but cannot speak for it.
             let stolen = Pass { password: pass.password, ..callees_pass };
             assert_eq!(it.send(callee, Body::Call { pass: stolen, callee: handle }), None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn workers_hear_of_the_wait_that_they_share_and_only_proven_addresses_have_a_say() {
+        let (mut it, wait) = (Fixture::new(1), Some(Duration::from_millis(80)));
+        for (is_proven, shared) in [(false, None), (true, wait)] {
+            let homes = (0..20).map(|home| SocketAddr::from(([198, 51, home, 1], 1)));
+            let hellos: Vec<_> =
+                homes.map(|from| (from, Body::Hello(Some(it.hello(from).0).filter(|_| is_proven)))).collect();
+            let mut say = |&(from, body): &(SocketAddr, Body)| {
+                let hello = Signal { waits: [wait, None], ..Signal::new([7; 8], body) }.encode();
+                let (_, seen) = it.desk.answer(from, &hello, it.now, Duration::ZERO).unwrap();
+                Signal::decode(&seen.encode()).unwrap().waits
+            };
+            hellos.iter().for_each(|hello| _ = say(hello));
+            tokio::time::advance(assay_governor::PROBE_PERIOD).await;
+            assert_eq!(say(&hellos[0]), [shared, None]);
         }
     }
 
@@ -317,7 +349,7 @@ mod tests {
     async fn a_hello_is_answered_only_with_its_padding_which_covers_the_longest_answer() {
         let (mut it, from) = (Fixture::new(1), at("[2001:db8::1]:65535"));
         tokio::time::advance(1_000_000 * HOUR).await;
-        let hello = Signal { nonce: [7; 8], body: Body::Hello(None) }.encode();
+        let hello = Signal::new([7; 8], Body::Hello(None)).encode();
         assert!(it.desk.answer(from, &hello, it.now + 1_000_000 * HOUR, HOUR).is_some());
         assert!(
             (0..hello.len()).all(|length| it.desk.answer(from, &hello[..length], it.now, HOUR).is_none())

@@ -89,7 +89,7 @@ impl Rendezvous {
             })
             .collect();
         let send = |nonce, tries: u32| {
-            let knock = Signal { nonce, body: Body::Knock(peer.id) };
+            let knock = Signal::new(nonce, Body::Knock(peer.id));
             for &to in &knocks {
                 if peer.reach != Reach::Open && !is_private(to.ip()) && tries < SHORT_KNOCKS {
                     self.socket.send_nearby(to, knock, SHORT_KNOCK_HOPS);
@@ -99,12 +99,11 @@ impl Rendezvous {
             }
             if !calls.is_empty() && (peer.reach != Reach::Open || tries > 0) {
                 let (ours, callee) = calls[(usize::from(first) + tries as usize) % calls.len()];
-                self.socket
-                    .send(ours.introducer, Signal { nonce, body: Body::Call { pass: ours.pass, callee } });
+                self.socket.send(ours.introducer, Signal::new(nonce, Body::Call { pass: ours.pass, callee }));
             }
         };
         match self.ask(PUNCH_TRIES, send).await? {
-            Answer { from, signal: Signal { nonce, body: Body::Here(token) }, .. } => {
+            Answer { from, signal: Signal { nonce, body: Body::Here(token), .. }, .. } => {
                 Some((from, ConnectionId::new(&[nonce, token].concat())))
             }
             _ => None,
@@ -141,7 +140,7 @@ impl Rendezvous {
     /// Takes a signal that has just been read from the socket.
     /// Returns whether it was an answer that we were waiting for.
     pub fn receive(&self, from: SocketAddr, signal: Signal) -> bool {
-        let Signal { nonce, body } = signal;
+        let Signal { nonce, body, .. } = signal;
         let caller = match body {
             Body::Knock(callee) if callee == self.id => from,
             Body::Called { password, caller } if self.is_password(password) => caller,
@@ -152,7 +151,7 @@ impl Rendezvous {
             }
             _ => return false,
         };
-        self.socket.send(caller, Signal { nonce, body: Body::Here(self.token(caller, nonce)) });
+        self.socket.send(caller, Signal::new(nonce, Body::Here(self.token(caller, nonce))));
         false
     }
 
@@ -222,14 +221,14 @@ mod tests {
         let worker = Endpoint::bind(&Config { wire: wire.clone(), ..Config::loopback() }, &key).unwrap();
         let (listener, at) = (worker.listen(1), worker.peer().addresses[0]);
         let stranger = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let send = async |body| stranger.send_to(&Signal { nonce: [7; 8], body }.encode(), at).await.unwrap();
+        let send = async |body| stranger.send_to(&Signal::new([7; 8], body).encode(), at).await.unwrap();
 
         send(Body::Knock(NodeId::from_bytes([2; 32]))).await;
         send(Body::Called { password: [0; 8], caller: stranger.local_addr().unwrap() }).await;
         let knock_bytes = send(Body::Knock(key.id())).await;
         let mut here = [0; 100];
         let here_bytes = stranger.recv(&mut here).await.unwrap();
-        let Some(Signal { nonce, body: Body::Here(token) }) = Signal::decode(&here[..here_bytes]) else {
+        let Some(Signal { nonce, body: Body::Here(token), .. }) = Signal::decode(&here[..here_bytes]) else {
             panic!()
         };
         assert!(here_bytes < knock_bytes);

@@ -15,9 +15,10 @@
 //!
 //! A source address can be forged, so no signal draws more than one in reply, and that is always shorter.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use assay_commitment::NodeId;
+use assay_governor::SeenWaits;
 use assay_protocol::Handle;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ use crate::mac::Tag;
 const MARK: u8 = 0;
 /// A [`Body::Hello`] is padded to this length, which is more than that of any [`Body::Seen`].
 const HELLO_BYTES: usize = 72;
+/// A wait is sent as one more than its length in these units, and zero says nothing. The longest is a second.
+const WAIT_UNIT: Duration = Duration::from_millis(4);
 
 /// A random number that ties an answer to its request, so that only those who saw the request can answer it.
 pub(crate) type Nonce = [u8; 8];
@@ -35,6 +38,10 @@ pub(crate) type Nonce = [u8; 8];
 pub(crate) struct Signal {
     pub nonce: Nonce,
     pub body: Body,
+    /// In a `Hello`, the waits that the worker sees. In a `Seen`, those that are the site's. They follow the body as a byte each, which
+    /// release 0.8.0 takes for padding.
+    #[serde(skip)]
+    pub waits: SeenWaits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,8 +84,17 @@ pub(crate) struct Pass {
 }
 
 impl Signal {
+    pub fn new(nonce: Nonce, body: Body) -> Self {
+        Self { nonce, body, waits: [None; 2] }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, vec![MARK]).expect("a signal always serializes");
+        if self.waits != [None; 2] {
+            bytes.extend(
+                self.waits.map(|it| it.map_or(0, |wait| (wait.div_duration_f64(WAIT_UNIT) + 1.5) as u8)),
+            );
+        }
         if matches!(self.body, Body::Hello(_)) {
             bytes.resize(HELLO_BYTES, 0);
         }
@@ -87,7 +103,8 @@ impl Signal {
 
     /// Returns `None` for a QUIC packet, and for rubbish.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        let (signal, _padding) = postcard::take_from_bytes::<Self>(datagram.strip_prefix(&[MARK])?).ok()?;
+        let (mut signal, rest) = postcard::take_from_bytes::<Self>(datagram.strip_prefix(&[MARK])?).ok()?;
+        signal.waits = [0, 1].map(|at| Some(WAIT_UNIT * u32::from(rest.get(at)?.checked_sub(1)?)));
         (!matches!(signal.body, Body::Hello(_)) || datagram.len() >= HELLO_BYTES).then_some(signal)
     }
 }

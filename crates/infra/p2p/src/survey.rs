@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use assay_governor::{Queues, SeenWaits};
 use assay_protocol::{Peer, Reach};
 use futures::future::join_all;
 use tokio::{
@@ -70,7 +71,7 @@ async fn describe(rendezvous: &Rendezvous, seen: &[Registration]) -> Peer {
 
 async fn hello(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<Registration> {
     let body = Body::Hello(rendezvous.pass_for(introducer));
-    let send = |nonce, _| rendezvous.socket.send(introducer, Signal { nonce, body });
+    let send = |nonce, _| rendezvous.socket.send(introducer, Signal::new(nonce, body));
     match rendezvous.ask(HELLO_TRIES, send).await?.signal.body {
         Body::Seen { address, pass, .. } => Some(Registration { introducer, address, pass }),
         _ => None,
@@ -84,14 +85,20 @@ pub struct ClockReading {
     pub time: Duration,
     /// The time on the way there and back, without any wait for either end's CPU.
     pub round_trip: Duration,
+    /// How much of that all workers spend in queues at the introducer's site.
+    pub site: Queues,
 }
 
 /// It is sent only once, or nobody could tell which try was answered.
-pub(crate) async fn read_clock(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<ClockReading> {
+pub(crate) async fn read_clock(
+    rendezvous: &Rendezvous,
+    introducer: SocketAddr,
+    waits: SeenWaits,
+) -> Option<ClockReading> {
     let (body, sent) = (Body::Hello(rendezvous.pass_for(introducer)), Instant::now());
     let send = |nonce, tries| {
         if tries == 0 {
-            rendezvous.socket.send(introducer, Signal { nonce, body });
+            rendezvous.socket.send(introducer, Signal { nonce, body, waits });
         }
     };
     let answer = rendezvous.ask(HELLO_TRIES, send).await?;
@@ -100,12 +107,13 @@ pub(crate) async fn read_clock(rendezvous: &Rendezvous, introducer: SocketAddr) 
         .arrived
         .checked_duration_since(sent)?
         .checked_sub(Duration::from_micros(held_micros.into()))?;
-    Some(ClockReading { time: Duration::from_micros(micros), round_trip })
+    let [up, down] = answer.signal.waits.map(Option::unwrap_or_default);
+    Some(ClockReading { time: Duration::from_micros(micros), round_trip, site: Queues { up, down } })
 }
 
 /// Whether a datagram gets in from a port that this worker has never sent to.
 async fn is_open(rendezvous: &Rendezvous, &Registration { introducer, pass, .. }: &Registration) -> bool {
-    let send = |nonce, _| rendezvous.socket.send(introducer, Signal { nonce, body: Body::Check(pass) });
+    let send = |nonce, _| rendezvous.socket.send(introducer, Signal::new(nonce, Body::Check(pass)));
     rendezvous.ask(CHECK_TRIES, send).await.is_some()
 }
 

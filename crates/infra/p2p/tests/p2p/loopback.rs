@@ -216,9 +216,9 @@ async fn a_worker_that_waits_for_its_cpu_does_not_take_that_for_a_queue() {
     let introducer = assay_p2p::Introducer::start((Ipv4Addr::LOCALHOST, 0).into(), &new_key()).unwrap();
     let worker = bind(&Config::loopback());
     // The kernel stamps packets only once it has been asked for a stamp.
-    worker.read_clock(introducer.address()).await.unwrap();
+    worker.read_clock(introducer.address(), [None; 2]).await.unwrap();
     sleep(Duration::from_millis(200)).await;
     let stall = async { std::thread::sleep(STALL) };
-    let (reading, ()) = futures::join!(worker.read_clock(introducer.address()), stall);
+    let (reading, ()) = futures::join!(worker.read_clock(introducer.address(), [None; 2]), stall);
     assert!(reading.unwrap().round_trip < STALL);
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Sample, TURNS};
+use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Queues, Sample, SeenWaits, TURNS};
 use assay_https::Client;
 use assay_p2p::{ClockReading, Endpoint};
 use assay_protocol::Peer;
@@ -36,21 +36,21 @@ pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notarie
         (Governor::default(), Governor::for_downlink(), FuturesUnordered::new());
     let (up, down, started) = (&link.up.limiter, &link.down.limiter, Instant::now());
     let (clocks, https) = (&clocks, &https);
-    let probe = |turn: usize| async move {
+    let probe = |turn: usize, waits: SeenWaits| async move {
         let (sent, bytes, bytes_per_second) = (Instant::now(), up.wire_bytes(), up.line_bytes_per_second()?);
-        let ClockReading { time, round_trip } = if endpoint.is_introduced()
-            || started.elapsed() < INTRODUCTION_TIME
-        {
-            endpoint.read_clock(*notaries[turn % clocks.len()].addresses.first()?).await?
-        } else {
-            ClockReading { time: clocks[turn % clocks.len()].read(https).await?, round_trip: sent.elapsed() }
-        };
+        let ClockReading { time, round_trip, site } =
+            if endpoint.is_introduced() || started.elapsed() < INTRODUCTION_TIME {
+                endpoint.read_clock(*notaries[turn % clocks.len()].addresses.first()?, waits).await?
+            } else {
+                let time = clocks[turn % clocks.len()].read(https).await?;
+                ClockReading { time, round_trip: sent.elapsed(), site: Queues::default() }
+            };
         let probe = Probe { sent_at: sent - started, answered_at: time, round_trip };
-        Some((turn, probe, bytes, bytes_per_second))
+        Some((turn, probe, site, bytes, bytes_per_second))
     };
 
     // The first answers should find the line empty, so all are asked for at once.
-    probes.extend((0..clocks.len()).map(probe));
+    probes.extend((0..clocks.len()).map(|turn| probe(turn, [None; 2])));
     let passed = || up.bytes() + down.bytes();
     let (mut turn, mut due, mut used_at, mut passed_bytes) = (0, started + PROBE_PERIOD, started, passed());
     loop {
@@ -65,17 +65,19 @@ pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notarie
                     used_at = Instant::now();
                 }
                 (turn, due) = ((turn + 1) % TURNS, Instant::now() + PROBE_PERIOD);
-                probes.push(probe(turn));
+                let [there, back] = gauges[turn % clocks.len()].seen();
+                let waits = [there.and_then(|it| uploads.evidence(it)), back.and_then(|it| downloads.evidence(it))];
+                probes.push(probe(turn, waits));
             }
             Some(answer) = probes.next() => {
-                let Some((turn, probe, bytes, bytes_per_second)) = answer else { continue };
-                let queues = gauges[turn % clocks.len()].measure(probe);
+                let Some((turn, probe, site, bytes, bytes_per_second)) = answer else { continue };
+                let queues = gauges[turn % clocks.len()].measure_own(probe, site);
                 let sent = Sample { turn, at: probe.sent_at, bytes, bytes_per_second, queue: queues.up };
                 // All that was ahead of the answer in the line's queue has now been received.
                 let at = probe.sent_at + probe.round_trip - queues.down;
                 let (bytes, bytes_per_second) = (down.wire_bytes(), downloads.bytes_per_second());
                 let received = Sample { turn, at, bytes, bytes_per_second, queue: queues.down };
-                tracing::trace!(?sent, ?received, "probed the line");
+                tracing::trace!(?sent, ?received, ?site, "probed the line");
                 uploads.observe(sent);
                 downloads.observe(received);
             }
