@@ -254,7 +254,9 @@ impl Sim {
                 }
             }
             ToRunner::Forget(job) => {
-                node.disk.forget(*job);
+                let of_job = node.attempts.values().map(|it| &it.assignment).filter(|it| it.job == *job);
+                of_job.map(|it| it.attempt).collect::<Vec<_>>().into_iter().for_each(|it| self.end(who, it));
+                self.nodes[who].disk.forget(*job);
                 self.close_kept_connections(who, Some(*job));
             }
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
