@@ -7,7 +7,7 @@
 //!
 //! When a holder begins to deliver, the requests for the same pieces that are still waiting elsewhere are cancelled,
 //! so a hedge rarely costs a byte ("tied requests", Dean and Barroso, *The Tail at Scale*, 2013). Two that have both
-//! begun run on until one ends, unless both are notaries. A holder that has failed cancels nobody's request, so colluders who begin and hang up
+//! begun run on until one ends. A holder that has failed cancels nobody's request, so colluders who begin and hang up
 //! in turns get one try each, and cannot keep a reader from an honest holder.
 
 mod request;
@@ -251,9 +251,6 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
                 self.cancel_ties(now, holder);
             }
         }
-        if self.notaries.contains(&holder) {
-            self.cancel_notaries_behind(now, piece, bytes);
-        }
     }
 
     /// A whole piece has come from the holder, and is right. Returns whether it was wanted of that holder.
@@ -392,17 +389,6 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
                 if self.requests.get(&other).is_some_and(|request| !request.is_delivering()) {
                     self.withdraw(now, piece, other);
                 }
-            }
-        }
-    }
-
-    /// A notary has sent this many bytes of a piece. Notaries share the grid's scarcest link, so one that is behind it stops.
-    fn cancel_notaries_behind(&mut self, now: Duration, piece: u32, bytes: u64) {
-        for other in self.asked(piece) {
-            let arriving = self.requests.get(&other).and_then(|request| request.arriving);
-            if self.notaries.contains(&other) && arriving.is_some_and(|(it, its)| it == piece && its < bytes)
-            {
-                self.withdraw(now, piece, other);
             }
         }
     }

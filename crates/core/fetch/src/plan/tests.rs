@@ -109,7 +109,10 @@ impl Harness {
         let mut bytes = match self.behaviour.get(&holder).copied().unwrap_or(PROMPT) {
             Behaviour::Silent => return,
             Behaviour::Serves { wait, .. } if transfer.steps <= wait => {
-                return self.plan.queued(self.now, holder);
+                if transfer.steps == 1 {
+                    self.plan.queued(self.now, holder);
+                }
+                return;
             }
             Behaviour::Serves { rate, .. } => rate / 10,
             Behaviour::HangsUp if left > 1 => (ORDINARY_UPLINK / 10).min(left - 1),
@@ -254,20 +257,6 @@ fn a_slow_notary_is_hedged_at_another_only_once_it_has_stopped() {
     assert!(!harness.completes_within(8));
     harness.behaviour.insert(NOTARY, Behaviour::Silent);
     assert!(harness.completes_within(7));
-}
-
-#[test]
-fn of_two_notaries_that_send_one_piece_the_one_that_is_behind_stops() {
-    let mut harness = Harness::new(1, 10 * MB, []);
-    harness.list(0, &[NOTARY, NOTARY + 1]);
-    assert!(!harness.completes_within(8));
-    harness.behaviour.insert(NOTARY, Behaviour::Silent);
-    while harness.asked().len() < 2 {
-        harness.step();
-    }
-    harness.behaviour.remove(&NOTARY);
-    assert!(harness.completes_within(20));
-    assert!(harness.sent_bytes < 10 * MB + MB / 5, "{}", harness.sent_bytes);
 }
 
 #[test]

@@ -30,10 +30,11 @@ pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind,
         return 0;
     }
     let bytes = bytes_read(state, job, task, kind) as f64;
-    // Lines that share a full link are measured as slow, so a timing counts for more.
+    // Lines that share a full link are measured as slow, so a timing counts for more. Until some line has been timed, any may be fast.
+    let unknown = if state.throughput.fleet().timed_total_rate > 0.0 { 0.0 } else { f64::INFINITY };
     let fast_rate = state.throughput.fleet().fast_rate;
     let rate_of =
-        |it: &RunnerState| it.uplink.timed_rate().or(it.uplink.record().map(|it| it.0)).unwrap_or(0.0);
+        |it: &RunnerState| it.uplink.timed_rate().or(it.uplink.record().map(|it| it.0)).unwrap_or(unknown);
     let rate = state.holders(job, seals::first_read(job, task, kind)).map(rate_of).fold(fast_rate, f64::max);
     let least_s = bytes / rate.min(INFLOW_OVER_LINK as f64 * fast_rate);
     (bytes / least_s.max((age / INFLOW_OVER_LINK as u32).max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64

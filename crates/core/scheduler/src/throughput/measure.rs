@@ -245,9 +245,15 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
         state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
     let are_the_limit = 2 * census.underused as usize <= census.measured_rates.len();
     let timed_rate = census.timed_rates.median();
+    // Readers get only what they ask for, which is little if the limit is elsewhere.
+    let is_underused = !are_the_limit || state.throughput.fleet().is_notary_link_scarce();
     FleetUplinks {
         typical_rate,
-        line_rate: typical_rate.max(timed_rate.unwrap_or(UPLINK_ASSUMED)),
+        line_rate: if is_underused {
+            typical_rate.max(timed_rate.unwrap_or(UPLINK_ASSUMED))
+        } else {
+            typical_rate
+        },
         timed_total_rate: timed_rate.unwrap_or(0.0) * census.serving() as f64,
         fresh_rate,
         fast_rate: quantile(2.0 / 3.0).max(typical_rate),

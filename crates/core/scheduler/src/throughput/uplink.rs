@@ -121,7 +121,7 @@ impl UplinkEstimate {
 pub(crate) struct FleetUplinks {
     /// The median.
     pub typical_rate: f64,
-    /// What the median line can carry. Readers get only what they ask for, so their measurements do not lower it.
+    /// What the median line can carry. Readers' measurements lower it only while the lines are the limit.
     pub line_rate: f64,
     /// What all lines carry by their timings. Zero if none has been timed.
     pub timed_total_rate: f64,

@@ -38,8 +38,8 @@ fn an_output_whose_holders_leave_one_after_another_stays_with_the_workers() {
     wait(&mut grid, |grid| grid.job(job).counts(0).committed == 20);
     for _ in 0..7 {
         grid.run_for(2 * MINUTE);
-        let runs = grid.assigned().iter().filter(|it| it.task == FIRST_MAPPER && it.kind.runs_kernel());
-        grid.kill(runs.last().unwrap().who, true);
+        let run = grid.assigned().iter().rfind(|it| it.task == FIRST_MAPPER && it.kind.runs_kernel());
+        grid.kill(run.unwrap().who, true);
     }
     assert!(grid.job(job).ending.is_none() && attempts(&grid, job, 0, AttemptKind::Adjudicate).is_empty());
 }
