@@ -97,6 +97,17 @@ fn coded_parts_beside_plain_ones_give_the_references_root_at_every_k() {
 }
 
 #[test]
+fn a_notary_finds_the_same_tally_and_contents_as_in_the_plain_part() {
+    let (text, job) = (reads(Shape::Ocean, 600_000), cutter(VERSION, Params::default()));
+    let [plain, coded] = [cut(&text, Params::default(), 1 << 20), coded(&text, 1 << 20)].map(|parts| {
+        let (tally, contents) =
+            job.examine_part(&TallyKey::new(SECRET), &Piece::from_bytes(parts.concat())).unwrap();
+        (tally, contents.unwrap().sum)
+    });
+    assert!(plain == coded);
+}
+
+#[test]
 fn redundant_reads_shrink_and_say_what_they_unpack_to() {
     const BASES: u64 = 2_000_000;
     for (shape, bytes_per_base_max) in [(Shape::Natural, 0.05), (Shape::Ocean, 0.11), (Shape::Soil, 0.17)] {
