@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use super::lanes::{self, LANES_BASES};
+
 /// The bases in a `u64`.
 pub(super) const WORD_BASES: usize = 32;
 /// The low bit of every base in a word.
@@ -65,58 +67,75 @@ pub(super) fn differences(changes: u64) -> u64 {
 /// Joins bases end to end.
 #[derive(Default)]
 pub(super) struct BaseWriter {
-    /// The word in which the bases end is zero past them. Later words are arbitrary.
-    words: Vec<Word>,
+    /// The byte in which the bases end is zero past them. Later bytes are arbitrary.
+    bytes: Vec<u8>,
     bases: usize,
 }
 
 impl BaseWriter {
+    /// So many bases fit in a word, wherever in its first byte they start.
+    pub const STEP_BASES: usize = 28;
+
     pub fn bases(&self) -> usize {
         self.bases
     }
 
     pub fn packed(&self) -> &[u8] {
-        &self.words.as_flattened()[..self.bases.div_ceil(4)]
+        &self.bytes[..self.bases.div_ceil(4)]
     }
 
     /// Changes a base by XOR.
     #[inline(always)]
     pub fn change(&mut self, at: usize, change: u64) {
-        self.words.as_flattened_mut()[at / 4] ^= (change as u8) << (at % 4 * 2);
+        self.bytes[at / 4] ^= (change as u8) << (at % 4 * 2);
     }
 
     pub fn clear(&mut self) {
         self.bases = 0;
-        self.words.iter_mut().take(1).for_each(|word| *word = [0; 8]);
     }
 
+    /// It is fastest if `packed` has a byte before the sequence, and 65 after it.
     #[inline(always)]
     pub fn append(&mut self, sequence: Sequence) {
+        let Sequence { packed, start, length, .. } = sequence;
+        let lead_in = self.bases % 4;
+        if start < lead_in || start + length + LANES_BASES + 4 > 4 * packed.len() {
+            for at in (0..length).step_by(Self::STEP_BASES) {
+                self.append_word(sequence.word(at), Self::STEP_BASES.min(length - at));
+            }
+            return;
+        }
         self.append_with(
-            sequence.length,
+            length,
             #[inline(always)]
-            |at| sequence.word(at),
+            |room| {
+                for index in 0..(lead_in + length).div_ceil(LANES_BASES) {
+                    let bases = lanes::load_unaligned(packed, start - lead_in + index * LANES_BASES);
+                    lanes::store(bases, room[index * LANES_BASES / 4..].as_chunks_mut().0);
+                }
+            },
         );
     }
 
-    /// Appends `length` bases. `word` gives 32 of them from some place on, for places that are multiples of 32.
+    /// Appends the first bases of a word, up to [`STEP_BASES`](Self::STEP_BASES).
     #[inline(always)]
-    pub fn append_with(&mut self, length: usize, mut word: impl FnMut(usize) -> u64) {
-        let (first, shift) = (self.bases / WORD_BASES, self.bases % WORD_BASES * 2);
-        let count = length.div_ceil(WORD_BASES);
-        if self.words.len() <= first + count {
-            self.words.resize(2 * (first + count + 1), [0; 8]);
+    pub fn append_word(&mut self, word: u64, length: usize) {
+        let shifted = word << (self.bases % 4 * 2);
+        self.append_with(length, |room| room[..8].copy_from_slice(&shifted.to_le_bytes()));
+    }
+
+    /// `write` gets the bytes from the one in which the new bases start. It may spoil what lies before and after them.
+    #[inline(always)]
+    fn append_with(&mut self, length: usize, write: impl FnOnce(&mut [u8])) {
+        let (first, end) = (self.bases / 4, self.bases + length);
+        if self.bytes.len() <= (end + LANES_BASES) / 4 {
+            self.bytes.resize(end / 2 + LANES_BASES, 0);
         }
-        let words = &mut self.words[first..=first + count];
-        let mut carried = u64::from_le_bytes(words[0]);
-        for (index, slot) in words[..count].iter_mut().enumerate() {
-            let bases = word(index * WORD_BASES);
-            *slot = (carried | bases << shift).to_le_bytes();
-            carried = bases >> 1 >> (63 - shift);
-        }
-        words[count] = carried.to_le_bytes();
-        self.bases += length;
-        let last = &mut words[self.bases / WORD_BASES - first];
-        *last = (u64::from_le_bytes(*last) & !(u64::MAX << (self.bases % WORD_BASES * 2))).to_le_bytes();
+        let before = |place: usize| (1u8 << (place % 4 * 2)) - 1;
+        let kept = self.bytes[first] & before(self.bases);
+        write(&mut self.bytes[first..]);
+        self.bytes[first] = self.bytes[first] & !before(self.bases) | kept;
+        self.bytes[end / 4] &= before(end);
+        self.bases = end;
     }
 }

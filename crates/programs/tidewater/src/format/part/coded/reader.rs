@@ -13,7 +13,7 @@ use crate::{
         frame::{get_bytes, get_varint},
         part::{
             BASES_PER_BYTE_MAX, CHUNK_BASES, NOT_READS, Sequence,
-            sequence::{BaseWriter, WORD_BASES, repeated},
+            sequence::{BaseWriter, repeated},
         },
         require,
     },
@@ -174,9 +174,9 @@ fn get_clipped(bits: &mut BitReader, length: usize, bases: &mut BaseWriter) {
         return;
     }
     let run = (bits.get(1) == 1).then(|| repeated(bits.get(2)));
-    for at in (0..length).step_by(WORD_BASES / 2) {
-        let count = (length - at).min(WORD_BASES / 2);
+    for at in (0..length).step_by(BaseWriter::STEP_BASES) {
+        let count = (length - at).min(BaseWriter::STEP_BASES);
         let word = run.unwrap_or_else(|| bits.get(2 * count as u32));
-        bases.append_with(count, |_| word);
+        bases.append_word(word, count);
     }
 }
