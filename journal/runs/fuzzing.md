@@ -19,6 +19,9 @@ task would be retried for ever. *Edges* are the branches that libFuzzer saw take
 |---|---|---|---|---|---|
 | `input-file` | A submitter: FASTA, FASTQ and BAM, plain or in gzip, bgzip, zstd, xz or bzip2; since 0.9.0 also in tar or zip | Read in slices, it gives the same k-mers as read whole. Our gzip decoder agrees with another. | 8 | 52 | 3,748 |
 | `kmer-part` | A submitter: packed reads | Notary and mapper agree on whether it is valid. If it is, every honest task passes its seal. | 4 | 74 | 2,858 |
+| `kmer-part`, again | The same, with [coded chunks](../read-coder.md) among its seeds. This run and the next two came later, and found nothing. | The same. | 10 | 281 | 4,015 |
+| `kmer-coded-part` | A submitter: a part, for its decoder alone | It unpacks to no more than its bounds. | 10 | 10,665 | 461 |
+| `kmer-part-coder` | A user: groups of reads, with any anchors | The parts that they are coded into hold just those reads. | 10 | 27 | 1,555 |
 | `kmer-piece` | A mapper: its piece | Only the honest bytes pass a spot check. No piece makes an honest reducer look malformed. | 8 | 974 | 2,594 |
 | `kmer-table` | A reducer: table and witness | The seal accepts it exactly if writing it again gives the same bytes. Only the honest one has the honest tally. | 8 | 645 | 2,690 |
 | `kmer-shard` | A graph task: shard and digest | The same. | 8 | 1,544 | 2,042 |

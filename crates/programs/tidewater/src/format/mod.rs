@@ -3,7 +3,7 @@
 //! | Module | Holds | From, to |
 //! |---|---|---|
 //! | [`text`] | FASTA and FASTQ | the user, the client |
-//! | [`part`] | reads at two bits a base | the client, a mapper |
+//! | [`part`] | reads, at two bits a base or against their consensus | the client, a mapper |
 //! | [`super_kmers`] | sorted, weighted super-k-mers | a mapper, a reducer |
 //! | [`block`] | counted k-mers, as paths | a reducer, a graph task; and the shards of the result |
 //! | [`packed`] | the same, as whole paths with entropy coding | a graph task, a notary |

@@ -4,7 +4,7 @@
 //! of its sequences, run-length coded and ended by a zero, and then their bases with no gaps. A sequence that outgrows a
 //! chunk goes on in another, 30 bases back. A reader skips all but `k - 1` of those, and so meets each k-mer once.
 //!
-//! A chunk with no lengths is [coded](coded): it holds overlapping sequences in fewer bytes. The two kinds may be mixed.
+//! A chunk with no lengths is [`coded`]: it holds overlapping sequences in fewer bytes. The two kinds may be mixed.
 //!
 //! Chunks that are [packed for one k](PackedFor::OneK) lack the zero and the label, and go back `k - 1` bases.
 
@@ -38,7 +38,7 @@ use crate::{
 /// The scan works on a chunk at a time, in the fastest cache. Overlaps cost a long sequence under 1%.
 pub const CHUNK_BASES: usize = 4096;
 /// No chunk, and so no part, unpacks to more bases than this for each of its bytes. That bounds the work that a byte can
-/// cause. A diverse sample has about 10, and one of a few genomes 22.
+/// cause. A diverse sample has about 10, and a deep one 24.
 pub const BASES_PER_BYTE_MAX: usize = 64;
 /// How far back a sequence goes on.
 const REPEATED_BASES: usize = K_MAX as usize - 1;
