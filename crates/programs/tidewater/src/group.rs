@@ -213,8 +213,7 @@ impl<'a> Grouper<'a> {
             let (capacity, mut state) = (self.store.capacity(), self.going_on()?);
             let State { windows, pacer, is_sending, .. } = &mut *state;
             let fate = windows.fate(place);
-            let is_unrecorded =
-                fate == Fate::Undecided && (gains_nothing || tried("plain") && pacer.has_time_for(1, bytes));
+            let is_unrecorded = fate == Fate::Undecided && (gains_nothing || pacer.has_time_for(1, bytes));
             if fate == Fate::Skipped {
                 return Ok(());
             } else if fate == Fate::Plain || is_unrecorded {
@@ -291,14 +290,7 @@ impl<'a> Grouper<'a> {
             let is_new = open.recorded.is_none();
             *is_sending = open.is_complete()
                 || *has_ended && (parts > 0 || !is_new)
-                || is_new
-                    && parts > 0
-                    && !tried_only("waiting")
-                    && if tried_only("windows") {
-                        pacer.has_time_for(1, open.plain_bytes / parts)
-                    } else {
-                        pacer.has_time_for(parts, open.plain_bytes)
-                    };
+                || is_new && parts > 0 && pacer.has_time_for(parts, open.plain_bytes);
             if !*is_sending && *has_ended {
                 return Ok(());
             } else if !*is_sending {
@@ -395,15 +387,6 @@ impl<'a> Grouper<'a> {
             });
         }
     }
-}
-
-/// `ASSAY_IDLE` chooses what an idle grid is sent: `plain` parts, small early `windows`, or nothing while `waiting`.
-fn tried_only(way: &str) -> bool {
-    std::env::var("ASSAY_IDLE").is_ok_and(|chosen| chosen == way)
-}
-
-fn tried(way: &str) -> bool {
-    tried_only(way) || std::env::var_os("ASSAY_IDLE").is_none()
 }
 
 /// The room that a plain part's records may need in these bins.
