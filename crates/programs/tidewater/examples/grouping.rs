@@ -30,6 +30,10 @@ struct Counter {
 }
 
 impl Outlet for Counter {
+    fn rates(&self) -> Rates {
+        Rates::default()
+    }
+
     fn is_backed_up(&self) -> io::Result<bool> {
         Ok(true)
     }
@@ -66,7 +70,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         is_rereadable: false,
         threads: cutting.threads,
         room: Room { memory_bytes: Room::MEMORY_BYTES, dir: dir.into(), spare_bytes: Box::new(|| u64::MAX) },
-        rates: Rates::default(),
     };
     let (counter, plain_bytes, began) = (Counter::default(), AtomicU64::new(0), Instant::now());
     Grouper::new(options, &counter).run(|emit: &Emit, _| {

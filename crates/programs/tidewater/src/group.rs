@@ -62,6 +62,9 @@ const RECHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// Where parts go.
 pub trait Outlet: Sync {
+    /// How fast the grid is, as far as is known now.
+    fn rates(&self) -> Rates;
+
     /// Whether parts are waiting for the line. It fails once the upload has stopped.
     fn is_backed_up(&self) -> io::Result<bool>;
 
@@ -110,8 +113,6 @@ pub struct Options {
     pub threads: usize,
     /// Where reads wait.
     pub room: Room,
-    /// They decide which parts go plain.
-    pub rates: Rates,
 }
 
 /// Turns an input's plain parts into the parts that are uploaded.
@@ -142,8 +143,8 @@ struct State {
 impl<'a> Grouper<'a> {
     /// It makes no scratch file until its memory is full.
     pub fn new(options: Options, outlet: &'a dyn Outlet) -> Self {
-        let Options { packing, recorded, is_rereadable, threads, room, rates } = options;
-        let (windows, pacer) = (Windows::new(recorded), Pacer::new(rates));
+        let Options { packing, recorded, is_rereadable, threads, room } = options;
+        let (windows, pacer) = (Windows::new(recorded), Pacer::default());
         let (is_sending, has_ended, is_stopped, failure) = Default::default();
         Self {
             packing,
@@ -372,7 +373,7 @@ impl<'a> Grouper<'a> {
     /// The state as of now, unless the upload has stopped.
     fn going_on(&self) -> io::Result<MutexGuard<'_, State>> {
         let (is_backed_up, mut state) = (self.outlet.is_backed_up()?, self.state());
-        state.pacer.advance(self.began.elapsed(), is_backed_up);
+        state.pacer.advance(self.began.elapsed(), self.outlet.rates(), is_backed_up);
         if state.is_stopped { Err(io::Error::other("the upload has stopped")) } else { Ok(state) }
     }
 

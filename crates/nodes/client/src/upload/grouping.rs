@@ -10,7 +10,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -22,13 +22,14 @@ use assay_tidewater::{
     group::{Grouper, Options, Outgoing, Outlet, PLAIN, Rates, Room, Shortage},
 };
 use indicatif::{DecimalBytes, ProgressBar};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{CutPart, Cutter, SignedAck, Uploader, stopped, to_cut};
 use crate::{
     Error, LocalFile, ReadOptions,
     input::warn,
     measured_input::MeasuredInput,
+    params::RECHECK_EVERY,
     plan::{bases, pipes},
 };
 
@@ -83,6 +84,7 @@ type ToRecord = (Vec<(PartPlace, u32)>, oneshot::Sender<()>);
 struct ToUploader {
     parts: mpsc::Sender<CutPart>,
     to_record: mpsc::UnboundedSender<ToRecord>,
+    rates: watch::Receiver<Rates>,
     /// The plain parts' bytes that have been passed on, in either form.
     sent_bytes: Arc<AtomicU64>,
     progress: ProgressBar,
@@ -116,12 +118,19 @@ impl Uploader {
             is_rereadable: files.iter().all(|file| file.bytes.is_some()),
             threads: options.threads,
             room,
-            rates: rates(fleet, self.source.1),
         };
         let ((sender, parts), (to_record, recording)) = (mpsc::channel(1), mpsc::unbounded_channel());
         let (progress, (sent_bytes, told)) = (self.progress.clone(), <(Arc<AtomicU64>, _)>::default());
-        let outlet =
-            ToUploader { parts: sender, to_record, sent_bytes: sent_bytes.clone(), progress, scratch, told };
+        let (latest_rates, rates) = watch::channel(rates_of(fleet, self.source.1));
+        let outlet = ToUploader {
+            parts: sender,
+            to_record,
+            rates,
+            sent_bytes: sent_bytes.clone(),
+            progress,
+            scratch,
+            told,
+        };
 
         let (first, mut cutting) = to_cut(files, cutting, options, (&read, &self.progress));
         // The grid waits for all of the reading, and not only for a line's worth.
@@ -141,6 +150,7 @@ impl Uploader {
             biased;
             Err(unrecorded) = self.record(recording) => Err(unrecorded.into()),
             sent = self.send(Cutter { parts, thread }) => sent,
+            never = self.follow_rates(latest_rates) => match never {},
             never = self.show_grouping(&read, &sent_bytes) => match never {},
         }
     }
@@ -154,6 +164,17 @@ impl Uploader {
             waiting.drain(..).for_each(|(_, recorded)| _ = recorded.send(()));
         }
         Ok(())
+    }
+
+    /// Volunteers come and go, and a new grid times their lines as its first upload begins. So this asks often at first.
+    async fn follow_rates(&self, latest: watch::Sender<Rates>) -> Infallible {
+        let began = Instant::now();
+        loop {
+            tokio::time::sleep((began.elapsed() / 4).clamp(SHOWN_EVERY / 2, RECHECK_EVERY)).await;
+            if let Ok(fleet) = self.client.fleet().await {
+                latest.send_replace(rates_of(fleet, self.source.1));
+            }
+        }
     }
 
     /// The bar shows how much of the input has been sent. While the reading is ahead of that, its prefix says how far.
@@ -183,6 +204,10 @@ impl ToUploader {
 }
 
 impl Outlet for ToUploader {
+    fn rates(&self) -> Rates {
+        *self.rates.borrow()
+    }
+
     fn is_backed_up(&self) -> io::Result<bool> {
         if self.parts.is_closed() { Err(stopped(())) } else { Ok(self.parts.capacity() == 0) }
     }
@@ -227,7 +252,7 @@ fn room_in(dir: &Path) -> (Room, String) {
 }
 
 /// The share of one of so many `sources`.
-fn rates(fleet: Fleet, sources: u32) -> Rates {
+fn rates_of(fleet: Fleet, sources: u32) -> Rates {
     let one_uplink = fleet.uplink_bytes_per_second as f64;
     let [link, uplinks] = [fleet.notary_bytes_per_second as f64, one_uplink * fleet.workers.max(1) as f64]
         .map(|all| all / f64::from(sources));

@@ -44,6 +44,7 @@ impl Rates {
 }
 
 /// A token bucket of the bytes that the grid could have moved, and was not sent.
+#[derive(Default)]
 pub struct Pacer {
     rates: Rates,
     idle_bytes: f64,
@@ -51,12 +52,9 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(rates: Rates) -> Self {
-        Self { rates, idle_bytes: 0.0, now: Duration::ZERO }
-    }
-
     /// Moves on to this time since the upload began. While parts queue for the uploader's own line, nothing is idle.
-    pub fn advance(&mut self, now: Duration, is_backed_up: bool) {
+    pub fn advance(&mut self, now: Duration, rates: Rates, is_backed_up: bool) {
+        self.rates = rates;
         self.idle_bytes +=
             now.saturating_sub(self.now).as_secs_f64().min(1e9) * self.rates.parts_rate().min(1e15);
         self.now = self.now.max(now);

@@ -27,6 +27,7 @@ struct Grid {
     recorded: Mutex<BTreeMap<PartPlace, u32>>,
     parts: Mutex<Parts>,
     shortages: Mutex<Vec<Shortage>>,
+    rates: Mutex<Rates>,
     is_backed_up: bool,
     /// It stops the upload once it has so many parts.
     parts_max: Option<usize>,
@@ -34,6 +35,10 @@ struct Grid {
 }
 
 impl Outlet for Grid {
+    fn rates(&self) -> Rates {
+        *self.rates.lock().unwrap()
+    }
+
     fn is_backed_up(&self) -> io::Result<bool> {
         if self.is_stopped.load(Relaxed) { Err(io::Error::other("killed")) } else { Ok(self.is_backed_up) }
     }
@@ -102,9 +107,9 @@ impl Machine {
     fn grouper<'a>(self, grid: &'a Grid, dir: &std::path::Path) -> Grouper<'a> {
         let Self { threads, memory_bytes, disk_bytes, rates, is_rereadable, .. } = self;
         let room = || Room { memory_bytes, dir: dir.into(), spare_bytes: Box::new(move || disk_bytes) };
+        *grid.rates.lock().unwrap() = rates;
         let recorded = grid.recorded.lock().unwrap().clone();
-        let options =
-            Options { packing: job().packing, recorded, is_rereadable, threads, room: room(), rates };
+        let options = Options { packing: job().packing, recorded, is_rereadable, threads, room: room() };
         Grouper { store: Store::new(room(), 128), sorted_bytes_max: 2048, ..Grouper::new(options, grid) }
     }
 
