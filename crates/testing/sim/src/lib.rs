@@ -31,6 +31,7 @@ mod network;
 mod node;
 pub mod profile;
 mod progress;
+pub mod proofs;
 mod reader;
 pub mod roofline;
 mod run;
