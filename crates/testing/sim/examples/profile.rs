@@ -33,9 +33,6 @@ struct Options {
     /// Assumes these bytes a base for the first user's job, in place of the measured ones
     #[arg(long, num_args = 4, value_names = ["INPUT", "SHUFFLE", "WITNESSES", "SHARDS"])]
     assume_bytes: Option<Vec<f64>>,
-    /// Seals by proofs: the prover's ns a base, the percentage that are broken off, and 1 if reducers check their pieces
-    #[arg(long, num_args = 3, value_names = ["NS", "PERCENT", "CHECKS"])]
-    proofs: Option<Vec<u64>>,
     /// The first user has a soil's reads, and not an ocean's
     #[arg(long)]
     soil: bool,
@@ -275,13 +272,7 @@ fn like(profile: Profile, all: &Value, leg: &Value) -> Profile {
 
 fn main() {
     let options = Options::parse();
-    let mut profile = options.profile();
-    if let Some(&[ns, broken_off_percent, checks]) = options.proofs.as_deref() {
-        let prover_cpu_s = profile.bases() * ns as f64 * 1e-9;
-        let proofs =
-            assay_sim::proofs::Proofs { prover_cpu_s, broken_off_percent, checks_pieces: checks > 0 };
-        proofs.switch_on(&mut profile.job);
-    }
+    let profile = options.profile();
     if !options.quiet {
         let stages =
             profile.job.stages.iter().map(|it| format!(" {:>17}", format!("{} {}", it.tasks, it.name)));

@@ -24,9 +24,6 @@ impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
         let node = &mut self.nodes[who];
         let Assignment { job, task, kind, .. } = node.attempts[&id].assignment;
-        if kind == AttemptKind::Seal {
-            self.jobs.get_mut(&job).expect("it was submitted").spent_keys.insert(task);
-        }
         let (stage, began) = (self.jobs[&job].model.stage(task), node.attempts[&id].issued);
         let seconds = match kind {
             AttemptKind::Seal => stage.seal_cpu_s,
@@ -228,7 +225,6 @@ impl Sim {
         let data = &self.jobs[&assignment.job];
         let is_seen = |flaw| if data.model.has_user_seals { is_harmful(flaw) } else { flaw != 0 };
         let passed = !drawn.iter().any(|piece| is_seen(data.flaw(root, pieces.start + piece as u32)));
-        let passed = passed && (!crate::proofs::checks_pieces() || data.is_right(root));
         Finding::SpotChecked { root, passed }
     }
 

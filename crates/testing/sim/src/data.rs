@@ -54,21 +54,12 @@ pub(crate) struct JobData {
     /// If it began during its upload: the splits that its mappers have, in place of the model's equal ones.
     pub splits: Option<Arc<Splits>>,
     wrong: BTreeMap<Root, Flaws>,
-    pub spent_keys: std::collections::BTreeSet<TaskId>,
 }
 
 impl JobData {
     pub fn new(id: JobId, model: JobModel) -> Self {
         let pipeline = model.pipeline();
-        Self {
-            id,
-            program: pipeline.program.digest(),
-            pipeline,
-            model,
-            splits: None,
-            wrong: BTreeMap::new(),
-            spent_keys: [].into(),
-        }
+        Self { id, program: pipeline.program.digest(), pipeline, model, splits: None, wrong: BTreeMap::new() }
     }
 
     /// How many times the size of its stage's tasks in the model this one is.
@@ -122,9 +113,6 @@ impl JobData {
 
     /// Gives an output its root, and its table if that is short.
     pub fn commit(&mut self, task: TaskId, flaws: Option<Flaws>) -> (Root, Option<PieceTable>) {
-        if flaws.as_ref().is_none_or(|it| !it.is_empty()) {
-            self.spent_keys.extend(self.pipeline.joint_sealer(task));
-        }
         let Some(flaws) = flaws else { return (Root::REJECTED, None) };
         let pieces = self.pipeline.pieces(task);
         let piece = |piece| match (self.claimed_bytes(task, &flaws, piece), flaws.get(&piece)) {

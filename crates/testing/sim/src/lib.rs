@@ -31,7 +31,6 @@ mod network;
 mod node;
 pub mod profile;
 mod progress;
-pub mod proofs;
 mod reader;
 pub mod roofline;
 mod run;

@@ -95,7 +95,6 @@ impl Fetch {
             (_, AttemptKind::Persist) => model.extra_bytes(of.task),
             (Some(stage), kind) if !kind.runs_kernel() => {
                 data.kept_bytes(of, TaskId::new(stage, self.first + input))
-                    + crate::proofs::witness_bytes(of, data)
             }
             (Some(stage), _) => {
                 data.piece_bytes(TaskId::new(stage, self.first + input), pipeline.reads(of.task).piece)
