@@ -2,7 +2,8 @@
 
 - **Problem.** [The joint seal](joint-seal.md) reads each reducer's weak k-mers in a *witness*, and throws them away. For diverse reads that is two thirds of what comes back over the operator's link.
 - **Idea.** The reducer's worker proves, with the sum-check protocol, that the reads less the shards are further k-mers that each occur once. The proof takes a few kilobytes.
-- **Status.** An argument. Nothing of it is in the product.
+- **Result.** Simulated with a prototype's costs, an ocean study on 1 Gbit/s takes 4.7 hours in place of 6.5. The trusted side's CPU is estimated at 0.8 to 1.1 of the reference's, where at most 1 was asked for.
+- **Status.** Not in the product. This entry has the argument. [The trial](runs/seal-without-witness.md) has the measurements, the verdict, and what is left to build.
 
 ## Why two earlier prototypes disagreed
 Two reviews timed the checker at 0.9 and at 16 ns for each k-mer of the reads. Both were right about what they timed. Run again on one busy machine (Zen 5):
@@ -13,7 +14,7 @@ Two reviews timed the checker at 0.9 and at 16 ns for each k-mer of the reads. B
 | Each k-mer from the one before it, 32 super-k-mers side by side in AVX-512 IFMA, modulo a prime of 50 bits | 0.7 | 1.7 | 0.4 |
 
 So a factor of 2.3 comes from using super-k-mers, and the rest from vectors. **Neither is the cost of a sound seal.** Each has one prime, whose error is far over 2^-64 and whose sums a liar can wrap.
-Each has one key, where every reducer needs its own. The quick one also fills a batch for each of 1,764 shapes, which a reducer's 5,000 super-k-mers in a part cannot do.
+Each has one key, where every reducer needs its own. The quick one also fills a batch for each of 1,764 shapes, which a reducer's 5,000 super-k-mers in a part cannot do. The seal below takes **3.5 ns a k-mer** with AVX-512, and 4.2 without.
 
 ## The argument
 
@@ -21,7 +22,7 @@ Each has one key, where every reducer needs its own. The quick one also fills a 
 Notaries and coordinators are honest, but may crash, pause, lose their disks or be restored. All workers may collude, and see every message that any of them gets. BLAKE3 is taken to be a pseudorandom function, and free of collisions.
 The submitter's reads define the right result, so the submitter is no adversary.
 
-The seal applies only if `min-count` is 2, and the job is sealed jointly, so that each graph task lies within one reducer. It proves what the joint seal does, byte for byte: a reducer's shards and digests. Kernels and their outputs do not change. Graph tasks still write witnesses, which stay on their PC, and are the prover's input.
+The seal applies only if `min-count` is 2, and the job is sealed jointly, so that each graph task lies within one reducer. It proves what the joint seal does, byte for byte: a reducer's shards and digests. Graph tasks still write witnesses, which stay on their PC, and are the prover's input. How a shard travels does not matter here, so long as the notary checks the very bytes that were committed.
 
 ### Items
 A **cell** is the range of buckets of one reducer *of the draft*, which is the plan that is fixed when the upload opens. Keys, tallies and proofs are all by cell. The final plan's reducers are unions of whole cells, as the ledger already requires, and mostly each is one cell.
