@@ -13,6 +13,7 @@ mod checksum;
 mod cut;
 mod division;
 mod fingerprint;
+mod idle_cores;
 mod input;
 mod parallel;
 mod preemption;
@@ -29,6 +30,7 @@ pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
 pub use fingerprint::{Fingerprint, Fingerprinter};
+pub use idle_cores::{BorrowedCore, FixedCores, IdleCores, Sharing, Units};
 pub use input::widened;
 pub use input::{
     CutError, FileIdentity, InputFile, ProgramFile, read_saved_text, refused_name, shown_name,

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, ProgramRef, ResultSize, TaskId};
 
-use crate::{CutError, CutOptions, Emit, InputFile, InputSummary, Preemptor, Scratch, Seal};
+use crate::{CutError, CutOptions, Emit, IdleCores, InputFile, InputSummary, Preemptor, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -62,8 +62,8 @@ pub trait Program: Send + Sync {
 
     /// Runs one task on its inputs, which come in their producers' order.
     ///
-    /// The bytes written, or the fact of a rejection, must depend on nothing else: not on `workspace`, the processor or
-    /// the time. If they did, an honest worker would be convicted.
+    /// The bytes written, or the fact of a rejection, must depend on nothing else: not on `workspace`, the processor,
+    /// the number of cores or the time. If they did, an honest worker would be convicted.
     fn run(
         &self,
         task: TaskId,
@@ -85,7 +85,7 @@ pub trait Program: Send + Sync {
 }
 
 /// Where a kernel writes. Pieces may be appended to in any order; one never written is empty.
-pub trait Sink {
+pub trait Sink: Send {
     /// Appends `bytes` to the output piece of this number.
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault>;
 
@@ -97,6 +97,11 @@ pub trait Sink {
 
     /// Told by a kernel that counts fuel how much it has used, as time on a desktop core.
     fn note_fuel(&mut self, _used: Duration) {}
+
+    /// The cores that a built-in kernel may borrow besides its own.
+    fn idle_cores(&self) -> Option<Arc<dyn IdleCores>> {
+        None
+    }
 }
 
 /// Collects small outputs in memory, a buffer for each piece.

@@ -28,12 +28,12 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     HeldOutput, KernelOutcome,
     error::StepError,
-    fair_cpu::Bounds,
+    fair_cpu::{Bounds, Lender},
     fetch::{Fetcher, SourceUpdate, Sources},
     kernel::KernelRun,
     node::RunnerNode,
     output_store::{InputCache, JobOutputs, OutputWriter},
-    params::{BACKGROUND_DELAY, SAVE_PERIOD},
+    params::{BACKGROUND_DELAY, BORROWER_BYTES_MIN, SAVE_PERIOD},
     transfer::PeerClient,
 };
 
@@ -288,10 +288,14 @@ impl Attempt {
             Some(output) => KernelOutcome::Output(output),
             None => {
                 let _turn = self.turn_of_wide_writer().await;
-                self.compute(move |program, workspace| {
+                // A wide writer is using the idle cores' memory already.
+                let may_borrow = _turn.is_none()
+                    && inputs.pieces.iter().map(|piece| piece.name().bytes).sum::<u64>()
+                        >= BORROWER_BYTES_MIN;
+                self.compute_with_lender(move |program, workspace, lender| {
                     // The thread may outlast the attempt.
                     let _turn = _turn;
-                    run.execute(program, workspace)
+                    run.execute(program, workspace, may_borrow.then_some(lender))
                 })
                 .await??
             }
@@ -325,6 +329,13 @@ impl Attempt {
         &self,
         work: impl FnOnce(&dyn Program, &Workspace) -> R + Send + 'static,
     ) -> io::Result<R> {
+        self.compute_with_lender(|program, workspace, _| work(program, workspace)).await
+    }
+
+    async fn compute_with_lender<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Program, &Workspace, Lender) -> R + Send + 'static,
+    ) -> io::Result<R> {
         let (program, node) = (self.program().await?, self.node.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
             // The lease lasts as long as its file, and the block is written at once.
@@ -340,7 +351,7 @@ impl Attempt {
         let bounds = Bounds { memory_bytes, time: limits.task_time };
         let (cpu, attachment_cache) = (self.node.cpu.clone(), self.attachment_cache.get().cloned());
         let spent = self.spent.clone();
-        let work = move |program: &dyn Program| {
+        let work = move |program: &dyn Program, lender| {
             // The thread may outlast the attempt.
             let _in_use = attachment_cache;
             let bytes = match budget {
@@ -348,8 +359,11 @@ impl Attempt {
                 None => limits.built_in_bytes(cpu.held_bytes(), writer_bytes),
             };
             let began = Instant::now();
-            let result =
-                work(program, &Workspace { memory_bytes: bytes.try_into().unwrap_or(usize::MAX), scratch });
+            let result = work(
+                program,
+                &Workspace { memory_bytes: bytes.try_into().unwrap_or(usize::MAX), scratch },
+                lender,
+            );
             spent.lock().unwrap().computing += began.elapsed();
             result
         };

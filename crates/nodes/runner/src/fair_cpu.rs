@@ -6,12 +6,14 @@
 //!
 //! **A core goes to the submitter who has used the least time lately, and among that submitter's jobs to the one that has
 //! used the least.** A user's code is paused after every [`TIME_SLICE`], and its core is given out again by that rule.
-//! A built-in program is never paused, because it takes little longer than reading its input does.
+//! A built-in program is never paused, because it takes little longer than reading its input does. It may borrow
+//! cores that are idle ([`loans`]).
 //!
 //! Time decides the order of computations, and when a worker gives one up. That signs nothing, and a notary never does it,
 //! so no verdict depends on a clock.
 //! [`queue`] has the policy, and this module blocks and wakes the threads. `journal/fair-cpu.md` has the measurements.
 
+mod loans;
 mod queue;
 
 use std::{
@@ -26,6 +28,7 @@ use assay_program::{Preemptor, Program};
 use tokio::sync::oneshot;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
+pub(crate) use self::loans::Lender;
 use self::queue::{ComputationId, RunQueue};
 use crate::{error::StepError, params::TIME_SLICE};
 
@@ -138,22 +141,25 @@ impl FairCpu {
         program: Arc<dyn Program>,
         work: impl FnOnce(&dyn Program) -> R + Send + 'static,
     ) -> io::Result<R> {
-        self.run_within(Bounds::default(), job, priority, program, work).await
+        self.run_within(Bounds::default(), job, priority, program, |program, _| work(program)).await
     }
 
-    /// Like [`run_program`](Self::run_program), with bounds on a user's code.
+    /// Like [`run_program`](Self::run_program), with bounds on a user's code. `work` is also given a lender of idle cores.
     pub(crate) async fn run_within<R: Send + 'static>(
         &self,
         bounds: Bounds,
         job: JobId,
         priority: Instant,
         program: Arc<dyn Program>,
-        work: impl FnOnce(&dyn Program) -> R + Send + 'static,
+        work: impl FnOnce(&dyn Program, Lender) -> R + Send + 'static,
     ) -> io::Result<R> {
         let computation = self.computation(bounds);
         let preemptible = program.preemptible(computation.clone());
         let can_pause = preemptible.is_some();
-        computation.execute(job, priority, can_pause, move || work(&*preemptible.unwrap_or(program))).await
+        let lender = Lender::new(&computation);
+        computation
+            .execute(job, priority, can_pause, move || work(&*preemptible.unwrap_or(program), lender))
+            .await
     }
 
     fn computation(&self, bounds: Bounds) -> Arc<Computation> {
@@ -312,9 +318,10 @@ mod tests {
     async fn endless_code_is_stopped_at_its_time_limit_with_a_fault_that_is_never_signed() {
         let (cpu, bounds) = (FairCpu::new(1), Bounds { memory_bytes: 0, time: Some(5 * TIME_SLICE) });
         let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited("") };
-        let run = cpu.run_within(bounds, JobId(1), Instant::now(), Arc::new(Endless(None)), move |program| {
-            program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &workspace)
-        });
+        let run =
+            cpu.run_within(bounds, JobId(1), Instant::now(), Arc::new(Endless(None)), move |program, _| {
+                program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &workspace)
+            });
         let outcome = tokio::time::timeout(Duration::from_secs(60), run).await.expect("it was never stopped");
         assert!(matches!(outcome, Ok(Err(Fault::Local(error))) if error.to_string().contains("limit")));
         cpu.emptied().await;

@@ -3,13 +3,14 @@
 use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, Piece};
-use assay_program::{Fault, Program, Sink, Workspace};
+use assay_program::{Fault, IdleCores, Program, Sink, Workspace};
 use assay_protocol::{Assignment, Report};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeldOutput,
     error::StepError,
+    fair_cpu::Lender,
     node::RunnerNode,
     output_store::{JobOutputs, OutputWriter, check},
 };
@@ -52,7 +53,12 @@ impl KernelRun {
     }
 
     /// Runs the kernel, and stores its output. Blocks.
-    pub fn execute(self, program: &dyn Program, workspace: &Workspace) -> io::Result<KernelOutcome> {
+    pub fn execute(
+        self,
+        program: &dyn Program,
+        workspace: &Workspace,
+        lender: Option<Lender>,
+    ) -> io::Result<KernelOutcome> {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
@@ -61,7 +67,7 @@ impl KernelRun {
         let ran = program.run(
             task,
             &self.inputs,
-            &mut ReportingFuel { writer: &mut writer, run: &self },
+            &mut KernelHost { writer: &mut writer, run: &self, lender: lender.map(Arc::new) },
             workspace,
         );
         // An error of the writer's takes precedence, in case the kernel ignored it or replaced it with its own.
@@ -98,13 +104,14 @@ impl KernelRun {
     }
 }
 
-/// Passes a kernel's output on to `writer`, and its use of fuel to the leader.
-struct ReportingFuel<'a> {
+/// Passes a kernel's output on to `writer`, and its use of fuel to the leader, and lends it idle cores.
+struct KernelHost<'a> {
     writer: &'a mut dyn Sink,
     run: &'a KernelRun,
+    lender: Option<Arc<Lender>>,
 }
 
-impl Sink for ReportingFuel<'_> {
+impl Sink for KernelHost<'_> {
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
         self.writer.write(piece, bytes)
     }
@@ -115,5 +122,9 @@ impl Sink for ReportingFuel<'_> {
 
     fn note_fuel(&mut self, used: Duration) {
         self.run.node.report(Report::Fuel { attempt: self.run.assignment.attempt, used });
+    }
+
+    fn idle_cores(&self) -> Option<Arc<dyn IdleCores>> {
+        Some(self.lender.clone()?)
     }
 }

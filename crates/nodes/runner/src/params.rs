@@ -7,6 +7,8 @@ use std::time::Duration;
 /// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are answered even
 /// by a runner that is never idle.
 pub(crate) const BACKGROUND_DELAY: Duration = Duration::from_secs(10);
+/// A kernel with less input than this ends in about a tenth of a second, and keeps to its own core (`journal/idle-cores.md`).
+pub(crate) const BORROWER_BYTES_MIN: u64 = 4 << 20;
 /// A restart loses what has been fetched for at most this long. Inputs that come sooner never touch the disk for its sake.
 pub(crate) const SAVE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a user's code runs before its core is given out again. A switch of threads costs a thousandth of this.

@@ -47,7 +47,7 @@ pub struct Settings {
 #[command(about = None, long_about = None, next_help_heading = "Limits, which are remembered")]
 #[serde(default, deny_unknown_fields)]
 pub struct Changes {
-    /// How many tasks to compute at once. At first it is half of the cores, and at most 4
+    /// How many cores to compute on. At first it is half of the cores, and at most 4
     #[arg(long, value_parser = value_parser!(u32).range(1..=CORES_MAX.into()))]
     pub cores: Option<u32>,
     /// Memory for each of those tasks. The whole worker is held to their sum, plus 500MB [default: 1GB]

@@ -42,9 +42,15 @@ impl Sim {
         self.totals.cpu_s += seconds;
         self.totals.making_cpu_s +=
             if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };
-        // Tasks share the cores, but none can use more than one.
-        let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
-        let time = TimeSpent { computing: Duration::from_secs_f64(seconds), ..TimeSpent::default() };
+        // Tasks share the cores. A built-in mapper or reducer borrows those that are idle, and any other task has one.
+        let cores = f64::from(node.machine.cores);
+        let is_borrower =
+            kind.runs_kernel() && node.attempts[&id].assignment.pipeline.stage(task.stage).budget.is_none();
+        let serial_share = if is_borrower { stage.serial_share } else { 1.0 };
+        let alone = Duration::from_secs_f64(seconds * (serial_share + (1.0 - serial_share) / cores));
+        let end = node.cpu.reserve(self.now, seconds / cores).max(self.now + alone);
+        let computing = (end - self.now).min(Duration::from_secs_f64(seconds));
+        let time = TimeSpent { computing, ..TimeSpent::default() };
         // A real mapper reports because its download takes long.
         if time.is_worth_reporting() || task.stage == 0 && kind.runs_kernel() && seconds > 0.0 {
             self.report(who, Report::Spent { attempt: id, time });
@@ -53,10 +59,7 @@ impl Sim {
         if task.stage == 0 && kind.runs_kernel() && self.now >= began + Duration::from_secs(2) {
             self.report(who, Report::Prefetched(id));
         }
-        self.at(
-            shared.max(self.now + Duration::from_secs_f64(seconds)),
-            SimEvent::Computed { who, attempt: id },
-        );
+        self.at(end, SimEvent::Computed { who, attempt: id });
     }
 
     pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {

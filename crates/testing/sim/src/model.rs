@@ -142,6 +142,8 @@ pub struct StageModel {
     pub joint_witness_bytes: u64,
     /// Seconds of one core to run it.
     pub run_cpu_s: f64,
+    /// The share of that time which more cores do not shorten. It is 1 for a task that borrows none.
+    pub serial_share: f64,
     /// Seconds of one core to seal it.
     pub seal_cpu_s: f64,
 }

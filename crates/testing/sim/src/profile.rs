@@ -23,6 +23,8 @@ const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// pack it, and a notary's, to tally and store it.
 const CLIENT_NS_PER_BASE: f64 = 2.0;
 const NOTARY_NS_PER_BASE: f64 = 5.0;
+/// Fitted to what tidewater's `idle_cores` example measures on four cores (`journal/idle-cores.md`).
+const SERIAL_SHARES: [f64; 2] = [0.25, 0.15];
 /// The planner's most digests for one summarizing task.
 const SUMMARY_FAN_IN: u32 = 1024;
 /// A worker's limit unless its owner sets another.
@@ -480,6 +482,8 @@ pub struct Costs {
     pub shard: f64,
     /// Nanoseconds to run a mapper, a reducer and a graph task.
     pub run_ns: [f64; 3],
+    /// The share of a mapper's and of a reducer's time that more cores do not shorten.
+    pub serial_shares: [f64; 2],
     /// Nanoseconds to seal a table and a shard.
     pub seal_ns: [f64; 2],
 }
@@ -493,6 +497,7 @@ impl Costs {
         witness: 0.056,
         shard: 0.043,
         run_ns: [10.0, 20.0, 3.0],
+        serial_shares: [1.0; 2],
         seal_ns: [3.0, 1.0],
     };
     /// A few Gbases of `natural` reads, on a server's cores.
@@ -505,6 +510,7 @@ impl Costs {
         witness: 0.081,
         shard: 0.040,
         run_ns: [9.5, 10.3, 1.6],
+        serial_shares: SERIAL_SHARES,
         seal_ns: [3.0, 0.9],
     };
     /// Measured likewise for 9.5 Tbases. A volunteer's core is taken to be half as fast as a notary's.
@@ -515,6 +521,7 @@ impl Costs {
         witness: 0.090,
         shard: 0.044,
         run_ns: [2.0 * 9.5, 2.0 * 12.1, 2.0 * 1.9],
+        serial_shares: SERIAL_SHARES,
         seal_ns: [3.2, 1.1],
     };
 }
@@ -547,6 +554,7 @@ fn sealed_separately(
         extra: None,
         joint_witness_bytes: 0,
         run_cpu_s: run_ns * 1e-9 * bases,
+        serial_share: 1.0,
         seal_cpu_s: 0.0,
     };
     let sealed = |extra, per_base, seal_ns: f64, stage| StageModel {
@@ -574,6 +582,7 @@ fn sealed_separately(
             ),
         ),
     ];
+    [stages[0].serial_share, stages[1].serial_share] = costs.serial_shares;
     let folders = graph_tasks.div_ceil(fan_in);
     if folders > 1 {
         stages.push(digests(

@@ -14,6 +14,9 @@
 //! Several submitters can still take every slot, for hours. So on a notary, one who has none [displaces](RunQueue::displace)
 //! the newest computation of whoever has most. That is a local fault: nothing is signed, and the work is tried again.
 //!
+//! **Idle cores** are lent to built-in kernels that are running. A loan is a computation of the same job. It is due back as soon as
+//! another computation waits for a core, or a more urgent one wants to borrow.
+//!
 //! Nothing can deadlock: a computation that holds a core or a slot never waits for a slot.
 
 use std::{
@@ -48,6 +51,8 @@ pub struct RunQueue {
     slot_holders: BTreeMap<ComputationId, Instant>,
     /// The computation that has been told to give its slot up, until it has.
     displaced: Option<ComputationId>,
+    /// The computations that have asked to borrow a core and got none, the most urgent first.
+    borrowers: BTreeSet<(Instant, ComputationId)>,
 }
 
 struct QueuedComputation {
@@ -85,6 +90,7 @@ impl RunQueue {
             jobs: BTreeMap::new(),
             slot_holders: BTreeMap::new(),
             displaced: None,
+            borrowers: BTreeSet::new(),
         }
     }
 
@@ -126,6 +132,28 @@ impl RunQueue {
         );
     }
 
+    /// Lends an idle core to a running computation, and returns the loan.
+    pub fn lend(&mut self, to: ComputationId) -> Option<ComputationId> {
+        let &QueuedComputation { job, priority, .. } = self.computations.get(&to)?;
+        if self.cores_in_use() >= self.cores || self.is_due_back(to) {
+            self.borrowers.insert((priority, to));
+            return None;
+        }
+        self.borrowers.remove(&(priority, to));
+        let loan = self.new_id();
+        self.insert(loan, job, priority, None);
+        assert_eq!(self.dispatch(), Some(loan), "nothing else was waiting");
+        Some(loan)
+    }
+
+    /// Whether the cores that this computation has borrowed are needed.
+    pub fn is_due_back(&self, borrower: ComputationId) -> bool {
+        let Some(&QueuedComputation { priority, .. }) = self.computations.get(&borrower) else { return true };
+        self.cores_in_use() > self.cores
+            || self.first_in_line().is_some()
+            || self.borrowers.first().is_some_and(|&first| first < (priority, borrower))
+    }
+
     /// Lets a computation go on without its core. Its job is still charged for one.
     pub fn run_without_core(&mut self, id: ComputationId) {
         self.release_core(id);
@@ -163,6 +191,7 @@ impl RunQueue {
         }
         self.computations.remove(&id);
         self.slot_holders.remove(&id);
+        self.borrowers.retain(|&(_, borrower)| borrower != id);
         self.displaced.take_if(|displaced| *displaced == id);
     }
 
@@ -215,10 +244,16 @@ impl RunQueue {
         Some(id)
     }
 
+    fn cores_in_use(&self) -> u32 {
+        self.jobs.values().map(|job| job.cores).sum()
+    }
+
     fn next(&self) -> Option<ComputationId> {
-        if self.jobs.values().map(|job| job.cores).sum::<u32>() >= self.cores {
-            return None;
-        }
+        if self.cores_in_use() < self.cores { self.first_in_line() } else { None }
+    }
+
+    /// The computation that is due the next core to come free.
+    fn first_in_line(&self) -> Option<ComputationId> {
         let mut free_slots = self.slots_max();
         let mut submitters: BTreeMap<u8, (f64, u32, u64)> = BTreeMap::new();
         for (id, job) in &self.jobs {

@@ -22,6 +22,16 @@ async fn little_memory_changes_no_root() {
 }
 
 #[tokio::test]
+async fn a_large_task_borrows_the_workers_other_cores_and_a_small_one_none() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker_with(Limits { cores: 3, ..Limits::worker() }).await;
+    for (mapper, bytes, cores) in [(0, 5_000_000, 2), (1, 100_000, 0), (2, 5_000_000, 2)] {
+        grid.map(&mut worker, mapper, &[&b"borrow"[..], &noise(mapper, bytes)].concat()).await;
+        assert_eq!(toy::BORROWED_CORES.load(Relaxed), cores);
+    }
+}
+
+#[tokio::test]
 async fn one_byte_too_many_is_a_rejection_on_every_machine() {
     let (mut grid, _notary) = Grid::start().await;
     for limits in [Limits::worker(), low_memory()] {

@@ -97,6 +97,12 @@ impl Program for Toy {
             let _running = RUNNING.try_lock().expect("no other such kernel runs");
             std::thread::sleep(std::time::Duration::from_millis(200));
         }
+        if bytes.starts_with(b"borrow") {
+            let idle_cores = output.idle_cores();
+            let borrowed = Vec::from_iter(std::iter::from_fn(|| idle_cores.as_ref()?.borrow()));
+            BORROWED_CORES.store(borrowed.len(), Relaxed);
+            return Ok(());
+        }
         if let Some(spilled) = bytes.strip_prefix(b"spill") {
             io::Write::write_all(&mut workspace.scratch.file()?, &spilled.repeat(1000))?;
         }
@@ -107,6 +113,9 @@ impl Program for Toy {
         Ok(())
     }
 }
+
+/// How many cores the last kernel that asked could borrow.
+pub static BORROWED_CORES: AtomicUsize = AtomicUsize::new(0);
 
 /// The most kernels that have ever dawdled at once.
 pub static SLOW_RUNS_AT_ONCE_MAX: AtomicUsize = AtomicUsize::new(0);

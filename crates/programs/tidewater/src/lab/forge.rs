@@ -23,11 +23,12 @@ use crate::{
     plan::{COUNT, GRAPH, SHUFFLE},
     result::local_workspace,
     stage::{
+        counter::KmerCounter,
         graph::{DIGEST_PIECE, PACKED_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
         packed_witness,
-        shuffle::TableWriter,
         slicer::{Slicer, slice_order},
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
+        table::{SliceEncoder, TableWriter},
         witness::WitnessWriter,
     },
 };
@@ -316,11 +317,15 @@ impl DecodedOutput {
         if job.witnesses() == Witnesses::OfGraphTasks {
             self.encode_unmerged(job, task, &mut output, &room)?;
         } else if task.stage == SHUFFLE {
-            let mut table = TableWriter::start(job, task.index, &mut output, &room);
+            let (mut table, kmers_left) =
+                (TableWriter::new(job, task.index, &mut output), job.kmers_max().into());
+            let encoder = SliceEncoder::new(job, task.index, |blocks| table.write(blocks));
+            let mut counter = KmerCounter::new(job.params, &kmers_left, &room, encoder);
             for (bucket, kmer, count) in self.kmers {
-                table.add_super_kmer(alone(bucket, kmer), count)?;
+                counter.add_super_kmer(alone(bucket, kmer), count)?;
             }
-            table.finish()?.finish()?;
+            counter.flush()?.flush()?;
+            table.finish()?;
         } else {
             let mut shard =
                 ShardWriter::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
@@ -345,11 +350,14 @@ impl DecodedOutput {
         let is_weak = |count: u64| count < job.params.min_count;
         let reducer = job.pipeline.producers(task).next().filter(|_| task.stage == GRAPH).unwrap_or(task);
         let mut table = vec![Vec::new(); job.pipeline.pieces(reducer) as usize];
-        let mut slicer = Slicer::new(job.geometry, TableWriter::new(job, reducer.index, &mut table));
+        let mut writer = TableWriter::new(job, reducer.index, &mut table);
+        let mut slicer =
+            Slicer::new(job.geometry, SliceEncoder::new(job, reducer.index, |blocks| writer.write(blocks)));
         for &(bucket, kmer, count) in &self.kmers {
             slicer.add(bucket, |classes| classes[usize::from(is_weak(count))].push(kmer, count))?;
         }
-        slicer.finish()?.finish()?;
+        slicer.finish()?.flush()?;
+        writer.finish()?;
         if task == reducer {
             *output = table;
             return Ok(());

@@ -38,7 +38,8 @@ pub fn tally_and_restore(
     };
     let shard = ShardWriter::start(job.params, buckets.clone(), &mut restored, workspace)?;
     let sink = TallyingSink { tallier, spectrum: Spectrum::default(), kmers: 0, shard };
-    let mut counter = KmerCounter::new(job.params, job.kmers_max(), workspace, sink);
+    let kmers_left = job.kmers_max().into();
+    let mut counter = KmerCounter::new(job.params, &kmers_left, workspace, sink);
     let (mut blocks, mut kmers) =
         (PackedReader::new(output[PACKED_PIECE as usize].reader(), buckets, job.geometry), 0);
     while let Some(block) = blocks.next()? {

@@ -14,6 +14,8 @@
 //!   [`neighbourhood`]. So sorting the halves by that brings equal k-mers together, at a tenth of the cost of sorting
 //!   k-mers. Only a neighbourhood that is itself too large for the hash table has its k-mers sorted.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use assay_program::{Fault, Workspace};
 
 use super::{
@@ -52,9 +54,9 @@ pub struct KmerCounter<'a, S> {
 }
 
 impl<'a, S: SliceSink> KmerCounter<'a, S> {
-    /// Uses a quarter of the workspace's memory. It rejects its input rather than count more than `kmers_max` k-mers
-    /// of large buckets. That limit is above what the job's whole input can give, so no honest input reaches it.
-    pub fn new(params: Params, kmers_max: u64, workspace: &'a Workspace, sink: S) -> Self {
+    /// Uses a quarter of the workspace's memory. It rejects its input rather than count more than `kmers_left` k-mers
+    /// of large buckets. A task's counters share that number, so that the outcome does not depend on how many they are.
+    pub fn new(params: Params, kmers_left: &'a AtomicU64, workspace: &'a Workspace, sink: S) -> Self {
         let geometry = Geometry::new(params.k);
         let mut halves = Sorter::new(workspace.memory_bytes / 32 * 7, &workspace.scratch);
         halves.expect(HALVES_EXPECTED, SuperKmer::keys(0..2 << geometry.flank));
@@ -66,7 +68,7 @@ impl<'a, S: SliceSink> KmerCounter<'a, S> {
             totals: Vec::new(),
             overflow: Sorter::new(workspace.memory_bytes / 32, &workspace.scratch),
             has_overflowed: false,
-            kmers_left: kmers_max,
+            kmers_left,
             slicer: Slicer::new(geometry, sink),
         };
         Self {
@@ -97,6 +99,12 @@ impl<'a, S: SliceSink> KmerCounter<'a, S> {
     pub fn finish(mut self) -> Result<S, Fault> {
         self.end_bucket()?;
         self.batch.slicer.finish()
+    }
+
+    /// Gives the sink all that it has. Only later buckets may follow.
+    pub fn flush(&mut self) -> Result<&mut S, Fault> {
+        self.end_bucket()?;
+        self.batch.slicer.flush()
     }
 
     #[inline(never)]
@@ -187,7 +195,7 @@ struct KmerBatch<'a, S> {
     has_overflowed: bool,
     /// How many more k-mers large buckets may have. It bounds the work that a lying mapper can cause, since a few
     /// bytes of its piece can decode to many k-mers.
-    kmers_left: u64,
+    kmers_left: &'a AtomicU64,
     slicer: Slicer<S>,
 }
 
@@ -199,9 +207,9 @@ impl<S: SliceSink> KmerBatch<'_, S> {
         if !may_end && self.pending.len() + kmers <= SMALL_BUCKET_KMERS_MAX {
             return Ok(());
         }
-        let kmers_left = self.kmers_left.checked_sub(self.pending.len() as u64);
-        require(kmers_left.is_some(), "it has more k-mers than the whole input")?;
-        self.kmers_left = kmers_left.unwrap_or(0);
+        let spend = |left: u64| left.checked_sub(self.pending.len() as u64);
+        let had_enough = self.kmers_left.fetch_update(Relaxed, Relaxed, spend).is_ok();
+        require(had_enough, "it has more k-mers than the whole input")?;
         if may_end && !self.has_overflowed {
             return self.end(bucket);
         }

@@ -11,10 +11,12 @@ pub mod index;
 mod isolated;
 pub mod linker;
 pub mod packed_witness;
+mod pieces;
 pub mod shuffle;
 pub mod slicer;
 mod stretches;
 pub mod summarize;
+pub mod table;
 pub mod witness;
 
 fn bytes(pieces: &[assay_commitment::Piece]) -> u64 {

@@ -66,6 +66,12 @@ impl<S: SliceSink> Slicer<S> {
         Ok(self.sink)
     }
 
+    /// Gives the sink all that it has. Only later buckets may follow.
+    pub fn flush(&mut self) -> Result<&mut S, Fault> {
+        self.end_bucket()?;
+        Ok(&mut self.sink)
+    }
+
     fn end_bucket(&mut self) -> Result<(), Fault> {
         let is_cut = std::mem::take(&mut self.is_cut);
         if self.classes.iter().any(|class| !class.is_empty()) {

@@ -5,6 +5,7 @@ mod coded;
 mod forms;
 mod hostile;
 mod hostile_numbers;
+mod idle_cores;
 mod input;
 mod joint;
 mod limits;

@@ -186,7 +186,7 @@ fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
 }
 
 /// A quota like a worker's: it refuses a write that would take the live scratch files past `bytes_max`.
-fn limited_scratch(dir: &Path, bytes_max: u64) -> Scratch {
+pub(super) fn limited_scratch(dir: &Path, bytes_max: u64) -> Scratch {
     struct Lease(Arc<AtomicU64>, u64);
     impl Drop for Lease {
         fn drop(&mut self) {
