@@ -11,8 +11,9 @@ const ASSUMED_BYTES_PER_SECOND: u64 = 125_000_000;
 
 /// What a job brings in over the notaries' links.
 pub(crate) struct Inflow {
-    pub upload_bytes: u64,
-    /// What they then check and store, for the least and the most diverse reads. It is not known of a user's pipeline.
+    /// Each pair is for the least and the most diverse reads.
+    pub upload_bytes: [u64; 2],
+    /// What they then check. It is not known of a user's pipeline.
     pub checked_bytes: Option<[u64; 2]>,
 }
 
@@ -23,10 +24,13 @@ impl Inflow {
         if rate == 0 || rate == fleet.notaries.saturating_mul(ASSUMED_BYTES_PER_SECOND) {
             return None;
         }
-        let upload_s = self.upload_bytes / rate;
-        let [least_s, most_s] =
-            self.checked_bytes.unwrap_or_default().map(|bytes| upload_s.saturating_add(bytes / rate));
-        let [upload, least, most] = [upload_s, least_s, most_s].map(rough_time);
+        let (upload, checked) = (self.upload_bytes, self.checked_bytes.unwrap_or_default());
+        let [least_s, most_s] = [0, 1].map(|end| upload[end].saturating_add(checked[end]) / rate);
+        let [least, most] = [least_s, most_s].map(rough_time);
+        let upload = match upload.map(|bytes| rough_time(bytes / rate)) {
+            [least, most] if least == most => most,
+            [least, most] => format!("{least} to {most}"),
+        };
         let needs = format!("The grid's link of {:.0} Mbit/s needs about", rate as f64 * 8e-6);
         (most_s >= WORTH_SAYING_S).then(|| match self.checked_bytes {
             Some(_) => format!(
@@ -40,18 +44,21 @@ impl Inflow {
 
 #[test]
 fn only_a_long_time_on_a_known_link_is_remarked_on() {
-    use crate::{JobPlanner, TidewaterPlanner, plan::declared_sample};
+    use crate::{
+        JobPlanner, TidewaterPlanner,
+        plan::{declared_sample, grouped_bytes},
+    };
 
     let remark = |fastq_bytes, notary_bytes_per_second| {
         let (planner, input) = (TidewaterPlanner::default(), [declared_sample(fastq_bytes)]);
-        Inflow {
-            upload_bytes: planner.likely_stored_bytes(&input),
-            checked_bytes: planner.checked_bytes(&input),
-        }
-        .remark(Fleet { notaries: 3, notary_bytes_per_second, ..Fleet::default() })
+        Inflow { upload_bytes: grouped_bytes(&input), checked_bytes: planner.checked_bytes(&input) }
+            .remark(Fleet { notaries: 3, notary_bytes_per_second, ..Fleet::default() })
     };
     let said = remark(20_000_000_000_000, 125_000_000).unwrap();
-    assert!(said.contains("1000 Mbit/s needs about 8.2 h to 14.8 h for this job, of which 5.8 h"), "{said}");
+    assert!(
+        said.contains("1000 Mbit/s needs about 2.2 h to 8.8 h for this job, of which 53 min to 3.4 h"),
+        "{said}"
+    );
     assert_eq!(remark(20_000_000_000, 125_000_000), None);
     assert_eq!(remark(20_000_000_000_000, 3 * 125_000_000), None);
     assert_eq!(remark(20_000_000_000_000, 0), None);

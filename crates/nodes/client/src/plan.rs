@@ -20,10 +20,12 @@ pub type SizedPart = (PieceRef, u64);
 
 /// How the planner is told that the input's size is not known.
 pub(crate) const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
-/// So many bases are stored in so many bytes. The reads' lengths add about a tenth.
+/// So many bases are stored in so many bytes, unless grouping shrinks them. The reads' lengths add about a tenth.
 const LIKELY_PACKING: (u64, u64) = (40, 11);
-/// The witnesses and shards of a thousand bases, in bytes: for reads of high coverage, and for a soil's. See journal/yardsticks.md.
-const CHECKED_PER_KILOBASE: [u64; 2] = [114, 423];
+/// What notaries fetch for a thousand bases of a large job, in bytes: for reads of high coverage, and for a soil's. See docs/sizing.md.
+const CHECKED_PER_KILOBASE: [u64; 2] = [63, 253];
+/// Likewise, their grouped parts. See journal/read-coder.md.
+const GROUPED_PER_KILOBASE: [u64; 2] = [42, 161];
 
 /// Chooses the pipeline for one kind of job.
 ///
@@ -210,6 +212,11 @@ pub(crate) fn bases(input: &[InputSample]) -> u64 {
         .iter()
         .map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head))
         .fold(0, u64::saturating_add)
+}
+
+/// The least and the most that the files' reads are likely to take once they are grouped.
+pub(crate) fn grouped_bytes(input: &[InputSample]) -> [u64; 2] {
+    GROUPED_PER_KILOBASE.map(|bytes| bases(input) / 1000 * bytes)
 }
 
 /// A file's size may be an archive's word, or the user's.

@@ -19,17 +19,21 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
+use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
+    Client, Error, GroupReads, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
     input::{ReadOptions, set_length, warn},
     keys::OtherInput,
     link_time::Inflow,
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
-    plan::{InputSample, SizedPart, UNKNOWN_SIZE, bases, check_size, declared_sample, pipes, sample_of},
+    plan::{
+        InputSample, SizedPart, UNKNOWN_SIZE, bases, check_size, declared_sample, grouped_bytes, pipes,
+        sample_of,
+    },
     repeats::{self, FilesRead},
     unpacked_size,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
@@ -109,13 +113,15 @@ impl JobRequest {
     }
 
     /// `None` if the input's size is not known.
-    fn inflow(&self, uploaded: &MeasuredInput) -> Option<Inflow> {
-        let (samples, stored_bytes) =
-            (self.samples(uploaded), self.plan.likely_stored_bytes(&self.sizes_of(uploaded)));
-        // Notaries import files as they are, and pack them afterwards.
+    fn inflow(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> Option<Inflow> {
+        let (samples, sizes) = (self.samples(uploaded), self.sizes_of(uploaded));
+        let is_grouped = Packing::of(&draft.program).is_some_and(|packing| packing.may_be_grouped)
+            && !matches!(self.options.grouping, GroupReads::No);
         let upload_bytes = match uploaded {
-            MeasuredInput::Urls(_, found) if pipes(&uploaded.samples()) == 0 => found.bytes,
-            _ => stored_bytes,
+            // Notaries import files as they are, and pack them afterwards.
+            MeasuredInput::Urls(_, found) if pipes(&uploaded.samples()) == 0 => [found.bytes; 2],
+            MeasuredInput::Files(_) if is_grouped => grouped_bytes(&sizes),
+            _ => [self.plan.likely_stored_bytes(&sizes); 2],
         };
         (pipes(&samples) == 0)
             .then(|| Inflow { upload_bytes, checked_bytes: self.plan.checked_bytes(&samples) })
@@ -212,7 +218,8 @@ impl Client {
             upload => upload?,
         };
         if upload.submitted_input.is_none()
-            && let Some(remark) = request.inflow(&measured).and_then(|inflow| inflow.remark(fleet))
+            && let Some(remark) =
+                request.inflow(&upload.draft, &measured).and_then(|inflow| inflow.remark(fleet))
         {
             progress.suspend(|| eprintln!("{remark}"));
         }
