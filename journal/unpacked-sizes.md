@@ -6,7 +6,7 @@ Every rule about a job's size took a byte of input for four bases. A grouped par
 
 | Rule | By a grouped part's length |
 |---|---|
-| The most k-mers that a task may decode | 16 for each byte, so every honest worker would refuse a job of amplicons, and it would fail. |
+| Limits on outputs, and on the k-mers that a task may decode | No longer proven to hold for every honest worker. I expected amplicons to break them. With the old sizes planted, they did not, since repeats are merged before they count. |
 | Splits, and the number of graph tasks | Uneven by the parts' ratios, and too few by the mean one. |
 | The claim for the result | Too small by that ratio, so acknowledged jobs would wait for room. |
 | Deadlines, caps and the sizes that are believed | Too tight by it, so honest work would be redone. |

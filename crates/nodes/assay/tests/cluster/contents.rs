@@ -246,24 +246,27 @@ fn files_beside_a_dataset_are_checked_too() {
     both.expect_result(&cluster, submit(&cluster, &request, NO_BUG).unwrap());
 }
 
-/// By its parts' lengths, the job's limit on k-mers would be below what it has, and every honest worker would refuse it.
+/// Their 50 million bases get two graph tasks. By their parts' lengths they would get one.
 #[test]
-fn amplicons_that_compress_tenfold_are_counted_at_two_values_of_k() {
+fn amplicons_that_compress_tenfold_are_planned_by_their_bases_and_so_is_their_dataset() {
     let (cluster, reads) = (cluster("--workers 2"), Reads::new("1M", 3));
     let text = fs::read_to_string(&reads.file).unwrap();
     let amplicons = Vec::from_iter(text.lines().skip(1).step_by(4).take(5));
     let read = |number: usize| format!(">{number}\n{}\n", amplicons[number % 5]);
-    fs::write(&reads.file, String::from_iter((0..100_000).map(read))).unwrap();
+    fs::write(&reads.file, String::from_iter((0..333_334).map(read))).unwrap();
     let root_at = |k: &str| assay().reference(reads.args(&format!("--k {k}"))).unwrap();
 
-    let status = cluster.wait(reads.submit(&cluster, "--keep-input --k 31")).unwrap();
+    let status = cluster.wait(reads.submit(&cluster, "--keep-input --reducers 1 --k 31")).unwrap();
     assert_eq!(status.root, Some(root_at("31")), "{status:?}");
     let id = status.dataset.unwrap();
     let contents = block_on(cluster.client().dataset(&id.to_string())).unwrap();
     let unpacked_bytes: u64 = contents.unpacked_bytes.iter().sum();
-    assert!(unpacked_bytes >= 15_000_000 / 4 && unpacked_bytes > 10 * contents.dataset.bytes, "{contents:?}");
+    assert!(unpacked_bytes >= 50_000_000 / 4 && unpacked_bytes > 10 * contents.dataset.bytes, "{contents:?}");
 
-    let again = cluster.wait(cluster.submit(["--k", "15", &format!("dataset:{id}")]).unwrap()).unwrap();
+    let again = cluster
+        .wait(cluster.submit(["--reducers", "1", "--k", "15", &format!("dataset:{id}")]).unwrap())
+        .unwrap();
     assert_eq!(again.root, Some(root_at("15")), "{again:?}");
+    assert_eq!([status, again].map(|job| job.stages[2].tasks), [2, 2]);
     assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
 }
