@@ -1,5 +1,6 @@
 //! A graph task of a large bucket sends a packed witness, and its notary makes the shard.
 
+use assay_lab::Metrics;
 use assay_tidewater::lab::{Shape, reads_of_busiest_bucket};
 
 use super::*;
@@ -15,12 +16,22 @@ fn reads() -> Reads {
     Reads { root: assay().reference([&file]).unwrap(), file, _dir: dir }
 }
 
+fn restored_bytes(cluster: &Cluster) -> u64 {
+    let scrape = |url| Metrics::scrape_trusting(url, &[], &cluster.manifest().token).unwrap();
+    let bytes = |metrics: Metrics| metrics.get("assay_notary_restored_bytes_total").unwrap() as u64;
+    cluster.roster().notaries.iter().map(|notary| bytes(scrape(&notary.url))).sum()
+}
+
+fn largest_shard_bytes(result: &Path) -> u64 {
+    files_in(&result.join("graph")).iter().map(|shard| fs::metadata(shard).unwrap().len()).max().unwrap()
+}
+
 #[test]
-fn the_shard_of_a_large_bucket_reaches_the_result_though_no_notary_fetches_it() {
+fn a_notary_restores_the_shard_of_a_large_bucket() {
     let (cluster, reads) = (cluster("--workers 3 --audit-rate 0"), reads());
     let job = reads.submit(&cluster, WIDTHS);
     reads.expect_result(&cluster, job);
-    fetch(&cluster, job);
+    assert!(restored_bytes(&cluster) >= largest_shard_bytes(&fetch(&cluster, job)));
 }
 
 #[test]
@@ -33,6 +44,6 @@ fn no_lie_about_a_large_bucket_reaches_the_result() {
         cluster.wait_until(job, |status| !status.convicted.is_empty()).unwrap();
         cluster.add_workers(&[None]).unwrap();
         assert!(!reads.expect_result(&cluster, job).convicted.is_empty(), "{liar}");
-        fetch(&cluster, job);
+        assert!(restored_bytes(&cluster) >= largest_shard_bytes(&fetch(&cluster, job)), "{liar}");
     }
 }

@@ -108,8 +108,8 @@ const CHANGES_SHIFT: u32 = 3;
 
 /// The bytes that a block must have for these paths. A writer pads one that is shorter.
 ///
-/// Likely symbols take next to no room, so without this a few bytes could fill a notary's scratch space. Real reads take 5 to 10 times
-/// as many.
+/// Likely symbols take next to no room, so without this a few bytes could fill a notary's scratch space. Ordinary reads take several
+/// times as many.
 #[inline(always)]
 fn bytes_min(block: &Paths) -> usize {
     // A notary sorts a record for each run of equal counts.
