@@ -124,7 +124,12 @@ pub const JOINT_TABLE: FuzzTarget = FuzzTarget {
     seeds: || seeds(|job| job.run_joint_task(REDUCER, &job.honest[0][0], 1).unwrap().remove(0)),
     run: |input| {
         let (job, table) = SmallJob::choose(input);
-        job.run_joint_task(GRAPH, table, 4).is_some_and(|output| job.seals_jointly(&output))
+        let Some(output) = job.run_joint_task(GRAPH, table, 4).filter(|it| job.seals_jointly(it)) else {
+            return false;
+        };
+        let packed = lab::repack(&job.joint_pipeline, GRAPH, &pieces(&output)).expect("it cannot be packed");
+        assert!(job.tally_jointly(&packed) == job.tally_jointly(&output), "the two forms of witness differ");
+        true
     },
 };
 

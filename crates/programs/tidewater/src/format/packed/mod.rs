@@ -115,7 +115,7 @@ fn bytes_min(block: &Paths) -> usize {
     // A notary sorts a record for each run of equal counts.
     let steps =
         block.counts.iter().zip(block.counts.iter().skip(1)).filter(|(one, next)| one != next).count();
-    (block.counts.len() + 4 * (block.paths.len() + steps)) / 32
+    (block.counts.len() + 8 * (block.paths.len() + steps)) / 16
 }
 
 /// What originals are sorted by: whether the first k-mer leans right, and then its window, turned so that its neighbourhood is highest.
