@@ -3,7 +3,7 @@
 - **Problem.** Notaries read each solid k-mer twice: in a reducer's table, and again in a graph task's shard. Their inbound link is what is scarce at full size.
 - **Decision.** One seal reads all of a reducer's shards, each with a *witness* of the weak k-mers, and holds them against the input's tally. No notary reads the table.
 - **Result.** Simulated, notaries take in 15% less after the upload, and a job whose scarce link is theirs ends 4% sooner. Where uplinks are scarce it gains 1%.
-- **Status.** Current. [kmer-seals.md](kmer-seals.md) has the tally and the check of form, which it reuses.
+- **Status.** Current. [kmer-seals.md](kmer-seals.md) has the tally and the check of form, which it reuses. Large buckets now have a [packed witness](packed-witness.md), from which the seal makes the shard.
 
 A k-mer is *solid* if its count reaches `min_count`, and *weak* otherwise. Shards hold only the solid ones, but the input's tally covers all. So a reducer now
 hands its weak k-mers to its graph tasks too, and each of those writes them into a witness, as variants of its own shard's paths. Graph tasks run where their table is,

@@ -152,6 +152,21 @@ impl Pipeline {
             .fold(0, |sum, it| sum.saturating_add(it.bytes))
     }
 
+    /// The piece in a table of `task`'s output that its joint seal makes from the others, so that it need not be fetched.
+    ///
+    /// A stage that writes one file and two witnesses may put all that the file holds into the second, and otherwise leaves that empty.
+    pub fn restored_piece(&self, task: TaskId, table: &PieceTable) -> Option<u32> {
+        let (stage, file) = (self.stage(task.stage), self.consumers(task).len());
+        let may_be = stage.proof_method == ProofMethod::JointSeal
+            && matches!(stage.extras[..], [Extra::File(_), Extra::Witness, Extra::Witness]);
+        (may_be && table.0.get(file + 2)?.bytes > 0).then_some(file as u32)
+    }
+
+    /// The size of that piece, or 0.
+    pub fn restored_bytes(&self, task: TaskId, table: &PieceTable) -> u64 {
+        self.restored_piece(task, table).map_or(0, |at| table.0[at as usize].bytes)
+    }
+
     /// The pieces of `task` that no stage reads, each with its place in the piece table.
     pub fn extras(&self, task: TaskId) -> impl Iterator<Item = (u32, &Extra)> {
         (self.consumers(task).len() as u32..).zip(&self.stage(task.stage).extras)

@@ -4,7 +4,7 @@
 //! canonical form and its own tally equals the sum of what was implied for it. A stage that conserves nothing may
 //! instead have its output checked against its proven inputs.
 
-use assay_commitment::{Piece, PieceTable};
+use assay_commitment::Piece;
 use assay_dataflow::{PartContents, TaskId};
 
 use crate::{Fault, Tally, TallyKey, Workspace};
@@ -48,8 +48,10 @@ pub trait Seal: Send + Sync {
     ) -> Result<Tallied, Fault>;
 
     /// For a stage with [joint seals](assay_dataflow::ProofMethod::JointSeal): checks the form of the outputs of all of
-    /// `task`'s consumers, whose pieces come one output after another, and tallies them together. It puts each
-    /// [restored piece](Self::restored_piece) in its place.
+    /// `task`'s consumers, whose pieces come one output after another, and tallies them together.
+    ///
+    /// Of a [restored piece](assay_dataflow::Pipeline::restored_piece) it reads only the name. It makes that piece and puts it in its place, or
+    /// rejects the outputs if what it makes has another name.
     fn tally_jointly(
         &self,
         _key: &TallyKey,
@@ -58,12 +60,6 @@ pub trait Seal: Send + Sync {
         _workspace: &Workspace,
     ) -> Result<Tally, Fault> {
         Err(Fault::Rejected("this program has no joint seal".into()))
-    }
-
-    /// The piece of such an output that the joint seal makes from the others, so that it need not be fetched. The seal reads only its name,
-    /// and rejects the output unless what it makes has that name.
-    fn restored_piece(&self, _table: &PieceTable) -> Option<u32> {
-        None
     }
 
     /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of

@@ -6,7 +6,7 @@ use assay_ledger::Job;
 use crate::{
     forecast::{Resource, ResourceNeeds},
     params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
-    policy::seals,
+    policy::{estimate, seals},
     state::State,
 };
 
@@ -57,7 +57,9 @@ impl ResourceNeeds {
             }
         }
         let to_notaries = match plan.proof_method {
-            _ if seals::is_read(stage.job, stage.stage) => written,
+            _ if seals::is_read(stage.job, stage.stage) => {
+                written * estimate::share_fetched_by_seals(stage.state, stage.job, stage.stage)
+            }
             // A notary makes its own copy of such an output.
             ProofMethod::NotaryRun => 0.0,
             _ if plan.writes_result() => written - forwarded,

@@ -262,12 +262,12 @@ impl Attempt {
     /// Fetches the outputs that the task's joint seal reads, in order. If they claim more than `bytes_max`, only their tables.
     /// It also returns the bytes that they claim. A piece that the seal restores is there only by name.
     pub async fn joint_outputs(&mut self, bytes_max: u64) -> io::Result<(Vec<FetchedOutput>, u64)> {
-        let program = self.program().await?;
-        let restored = |table: &PieceTable| program.seal()?.restored_piece(table);
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         let (stage, members) = assignment.pipeline.sealed_tasks(assignment.task);
-        let pieces = assignment.pipeline.pieces(TaskId::new(stage, members.start));
+        let first = TaskId::new(stage, members.start);
+        let pieces = assignment.pipeline.pieces(first);
+        let restored = |table: &PieceTable| assignment.pipeline.restored_piece(first, table);
         let outputs = Box::pin(fetcher.joint_outputs(stage, pieces, bytes_max, &restored, sources)).await?;
         let bytes = crate::fetch::claimed_bytes(&outputs, restored);
         Ok((outputs, bytes))

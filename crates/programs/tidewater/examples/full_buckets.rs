@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (seal, start) = (program.seal().ok_or("no seal")?, busy_seconds());
         seal.tally_jointly(&TallyKey::new([7; 16]), TaskId::new(1, 0), &mut inputs, &workspace)?;
         let names = PieceTable(inputs.iter().map(Piece::name).collect());
-        let restored = seal.restored_piece(&names).map_or(0, |at| names.0[at as usize].bytes);
+        let restored = pipeline.restored_bytes(TaskId::new(2, 0), &names);
         costs.push((name, seconds, names.0[1].bytes));
         costs.push(("  seal", busy_seconds() - start, names.bytes() - restored));
     }

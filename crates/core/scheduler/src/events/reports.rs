@@ -197,10 +197,13 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
     let joint = ledger.running_job(job).filter(|job| job.pipeline.has_joint_seals(task.stage));
     match &finding {
         Finding::Sealed { root, holds: true, .. } if let Some(job) = joint => {
-            let is_held = !lacks_room && job.sealed_root(task) == Some(*root);
-            for member in job.pipeline.consumers(task).filter(|_| is_held) {
+            let is_current = job.sealed_root(task) == Some(*root);
+            for member in job.pipeline.consumers(task).filter(|_| is_current) {
                 let output = job.task(member).output.as_ref().expect("its root was sealed");
-                note_held(state, job.id, member, runner, output.root, output.bytes);
+                estimate::note_sealed(state, job, member);
+                if !lacks_room {
+                    note_held(state, job.id, member, runner, output.root, output.bytes);
+                }
             }
         }
         Finding::Ran { .. } if keeps_nothing => state.discard(job, task, runner),

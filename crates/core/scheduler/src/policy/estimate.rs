@@ -53,7 +53,22 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     }
 }
 
-/// What the next stage reads of that. The rest is result files, and witnesses for seals.
+/// The share of a stage's output that a seal fetches. It restores the rest. Only outputs that were proven count, so a liar cannot lower it.
+pub(crate) fn share_fetched_by_seals(state: &State, job: &Job, stage: u8) -> f64 {
+    let (all, restored) = state.stage(job.id, stage).sealed_bytes;
+    1.0 - restored as f64 / all.max(1) as f64
+}
+
+/// Counts an output whose joint seal holds.
+pub(crate) fn note_sealed(state: &mut State, job: &Job, id: TaskId) {
+    if let Some(table) = job.task(id).output.as_ref().and_then(|output| output.table.as_ref()) {
+        let (all, restored) = &mut state.stage_mut(job.id, id.stage).sealed_bytes;
+        *all = all.saturating_add(table.bytes());
+        *restored = restored.saturating_add(job.pipeline.restored_bytes(id, table));
+    }
+}
+
+/// What the next stage reads of a task's output. The rest is result files, and witnesses for seals.
 fn forwarded_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     output_bytes(state, job, stage).min(state.stage(job.id, stage).forwarded_bytes.get().unwrap_or(u64::MAX))
 }

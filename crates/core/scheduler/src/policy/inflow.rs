@@ -48,8 +48,9 @@ pub(crate) fn has_room(notary: &RunnerState) -> bool {
 /// About how many bytes an attempt reads that does not run the kernel.
 pub(crate) fn bytes_read(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> u64 {
     let first = seals::first_read(job, id, kind);
-    match seals::outputs_read(job, id, kind).len() as u64 {
+    let written = match seals::outputs_read(job, id, kind).len() as u64 {
         1 => estimate::credible_bytes(state, job, first),
         members => estimate::output_bytes(state, job, first.stage).saturating_mul(members),
-    }
+    };
+    (written as f64 * estimate::share_fetched_by_seals(state, job, first.stage)) as u64
 }

@@ -57,7 +57,9 @@ fn sealed_bytes(state: &State, job: &Job, reducers: u8) -> f64 {
         return (estimate::input_bytes(state, job, reducers) / GROWTH_ASSUMED) as f64;
     }
     let tasks = |stage| f64::from(job.pipeline.stage(stage).tasks);
-    read.map(|it| estimate::output_bytes(state, job, it) as f64 * tasks(it)).sum::<f64>() / tasks(reducers)
+    let each =
+        |it| estimate::output_bytes(state, job, it) as f64 * estimate::share_fetched_by_seals(state, job, it);
+    read.map(|it| each(it) * tasks(it)).sum::<f64>() / tasks(reducers)
 }
 
 /// The seconds from a reducer's start until its seal can begin. In a large fleet some mapper is always being made again, and is waited for.

@@ -94,10 +94,11 @@ impl Notary {
             tracing::warn!(%job, ?task, %root, bytes, bytes_max, "outputs are too long");
             return Ok(Finding::Oversized { root });
         }
-        let program = attempt.program().await?;
-        let restored =
-            |it: &FetchedOutput| Some(it.table.0[program.seal()?.restored_piece(&it.table)? as usize].bytes);
-        let restored_bytes = outputs.iter().filter_map(restored).fold(0, u64::saturating_add);
+        let restored = pipeline
+            .consumers(task)
+            .zip(&outputs)
+            .map(|(member, it)| pipeline.restored_bytes(member, &it.table));
+        let restored_bytes = restored.fold(0, u64::saturating_add);
         let pieces = outputs.into_iter().flat_map(|output| output.pieces).collect();
         let Some((_, pieces)) = examine(attempt, keys, Basis::JointTally(expected), pieces).await? else {
             tracing::warn!(%job, ?task, %root, "a seal is broken");

@@ -53,7 +53,7 @@ use crate::{
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
-        graph::{DIGEST_PIECE, Digester, PACKED_PIECE, SHARD_PIECE, WITNESS_PIECE},
+        graph::{DIGEST_PIECE, Digester, SHARD_PIECE, WITNESS_PIECE},
         linker::LinkRule,
     },
 };
@@ -136,10 +136,6 @@ impl Seal for KmerJob {
         }
     }
 
-    fn restored_piece(&self, table: &PieceTable) -> Option<u32> {
-        table.0.get(PACKED_PIECE as usize).is_some_and(|packed| packed.bytes > 0).then_some(SHARD_PIECE)
-    }
-
     fn tally_jointly(
         &self,
         key: &TallyKey,
@@ -155,7 +151,11 @@ impl Seal for KmerJob {
         let (mut tallier, mut distinct) = (Tallier::new(key, 1), DistinctChecker::new());
         let mut weak_left = self.kmers_max();
         for (member, output) in members.zip(outputs.chunks_mut(pieces)) {
-            if self.restored_piece(&PieceTable(output.iter().map(Piece::name).collect())).is_some() {
+            if self
+                .pipeline
+                .restored_piece(member, &PieceTable(output.iter().map(Piece::name).collect()))
+                .is_some()
+            {
                 packed::tally_and_restore(self, member.index, output, &mut tallier, workspace)?;
                 continue;
             }

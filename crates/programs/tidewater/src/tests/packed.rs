@@ -118,7 +118,7 @@ fn the_seal_restores_the_shard_from_its_name_alone_and_leaves_no_file() {
     let mut output = honest.outputs[&SHARD].clone();
     let name = output[STORED].name();
     assert_eq!(
-        honest.job.restored_piece(&PieceTable(output.iter().map(Piece::name).collect())),
+        honest.job.pipeline.restored_piece(SHARD, &PieceTable(output.iter().map(Piece::name).collect())),
         Some(SHARD_PIECE)
     );
     output[STORED] = Piece::elsewhere(name);

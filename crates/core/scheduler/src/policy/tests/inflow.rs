@@ -65,3 +65,16 @@ fn outputs_that_wait_their_turn_at_a_scarce_link_count_as_transfers_that_are_lef
     });
     assert_eq!(left_s, [16.0, 0.0]);
 }
+
+#[test]
+fn a_file_that_seals_restore_is_not_counted_among_the_bytes_that_they_read() {
+    let mut plan = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::JointSeal]);
+    plan.stages[2].extras.extend([Extra::Witness, Extra::Witness]);
+    let mut fixture = Fixture::new(plan);
+    (0..3).for_each(|stage| fixture.commit_stage(stage));
+    let read = |it: &Fixture| inflow::bytes_read(&it.state, &it.job, REDUCER, AttemptKind::Seal);
+    let before = read(&fixture);
+    // Its three pieces are of one size.
+    estimate::note_sealed(&mut fixture.state, &fixture.job, SHARD);
+    assert_eq!([before, read(&fixture)], [999_999, 666_666]);
+}
