@@ -49,34 +49,6 @@ pub fn grid_with_a_cut_bucket(form: WitnessForm) -> TestJob {
     TestJob::plan(&fasta(&sequences), Params::default(), [1, 1, 1], 50_000).sealed_with(form).finished()
 }
 
-macro_rules! with_each_form_of_witness {
-    ($($test:ident),*) => {
-        $(mod $test {
-            #[test]
-            fn plain() {
-                super::$test(super::Plain);
-            }
-
-            #[test]
-            fn packed() {
-                super::$test(super::Packed);
-            }
-        })*
-    };
-}
-
-with_each_form_of_witness!(
-    every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal,
-    a_count_cannot_be_split,
-    a_kmer_cannot_be_in_both_lists_or_in_neither,
-    a_shard_must_have_the_links_of_the_graph,
-    the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task,
-    a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard,
-    a_witness_may_be_spelled_in_any_way_and_changes_no_root,
-    honest_outputs_are_within_the_limit_and_padded_ones_are_not,
-    a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run
-);
-
 /// Every test against the naive counter comes here too.
 pub fn assert_is_the_same_with_joint_seals(separate: &TestJob) {
     let [reducers, graph_tasks] = [SHUFFLE, GRAPH].map(|stage| separate.job.pipeline.stage(stage).tasks);
@@ -182,68 +154,78 @@ pub fn position(kmers: &[Entry], suits: impl Fn(u64) -> bool) -> usize {
     kmers.iter().position(|&(_, kmer, count)| kmer.halves() == 2 && suits(count)).unwrap()
 }
 
-fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal(form: WitnessForm) {
-    let honest = grid(form, 2, [2, 2, 5]);
-    assert_eq!(honest.broken_seals(), []);
-    for task in honest.job.pipeline.tasks().filter(|task| task.stage <= GRAPH) {
-        for (seed, lie) in (0..6).zip([Lie::ChangeOne, Lie::MoveOne, Lie::SplitCount].repeat(2)) {
-            let forged = forge(&honest.job.pipeline, task, &honest.outputs[&task], seed, lie).unwrap();
-            let spoiled = honest.with_output(task, forged).finished();
-            assert_ne!(spoiled.root(), honest.root());
-            let (broken, own) =
-                (spoiled.broken_seals(), honest.job.pipeline.joint_sealer(task).unwrap_or(task));
-            assert!(
-                broken.len() == 1 && (task.stage == COUNT || broken == [own]),
-                "{task:?} {lie:?} {broken:?}"
-            );
+#[test]
+fn every_lie_of_a_mapper_a_reducer_or_a_graph_task_breaks_exactly_one_seal() {
+    for form in [Plain, Packed] {
+        let honest = grid(form, 2, [2, 2, 5]);
+        assert_eq!(honest.broken_seals(), []);
+        for task in honest.job.pipeline.tasks().filter(|task| task.stage <= GRAPH) {
+            for (seed, lie) in (0..6).zip([Lie::ChangeOne, Lie::MoveOne, Lie::SplitCount].repeat(2)) {
+                let forged = forge(&honest.job.pipeline, task, &honest.outputs[&task], seed, lie).unwrap();
+                let spoiled = honest.with_output(task, forged).finished();
+                assert_ne!(spoiled.root(), honest.root());
+                let (broken, own) =
+                    (spoiled.broken_seals(), honest.job.pipeline.joint_sealer(task).unwrap_or(task));
+                assert!(
+                    broken.len() == 1 && (task.stage == COUNT || broken == [own]),
+                    "{task:?} {lie:?} {broken:?}"
+                );
+            }
         }
     }
 }
 
 /// Each of these has the right tally, and a digest that fits.
-fn a_count_cannot_be_split(form: WitnessForm) {
-    // Each read has a weak branch, whose path one part of a split count can join.
-    let branch = |read: &str| format!("{}{}", if &read[4..5] == "A" { 'C' } else { 'A' }, &read[5..35]);
-    let sequences = reads_of_one_bucket(4).into_iter().zip([2, 3, 4, 6]);
-    let sequences: Vec<_> =
-        sequences.flat_map(|(read, times)| [vec![branch(&read)], vec![read; times]].concat()).collect();
-    let params = Params::new(31, 3).unwrap();
-    let honest = TestJob::plan(&fasta(&sequences), params, [1, 1, 1], 1000).sealed_with(form).finished();
-    // The reducer's lie is passed on by honest graph tasks.
-    for liar in [TABLE, SHARD] {
-        // Two paths of one block that start alike are refused by any reader, so it takes a k-mer where they do not.
-        let verdict = |whole: u64, parts: [u64; 2]| {
-            let kmers = honest.entries(liar);
-            let candidates = (0..kmers.len()).filter(|&at| kmers[at].2 == whole && kmers[at].1.halves() == 2);
-            let mut verdicts = candidates.filter_map(|at| {
-                let mut split = kmers.clone();
-                let (bucket, kmer, _) = split.remove(at);
-                split.extend(parts.map(|count| (bucket, kmer, count)));
-                let output =
-                    DecodedOutput { kmers: split, ..DecodedOutput::default() }.encode(&honest.job, liar);
-                let mut grid = honest.with_output(liar, output.ok()?);
-                for task in grid.job.pipeline.consumers(TABLE).filter(|_| liar == TABLE) {
-                    grid.outputs.insert(task, pieces(grid.attempt(task, &grid.inputs(task)).ok()?));
-                }
-                Some(grid.joint_verdict(TABLE))
-            });
-            verdicts.next().unwrap_or_else(|| panic!("no count of {whole} can be split"))
-        };
-        assert_eq!(honest.edited(liar, |_| ()).joint_verdict(TABLE), Proven);
-        assert_eq!(verdict(4, [3, 1]), Malformed, "into a solid one and a weak one");
-        assert_eq!(verdict(3, [2, 1]), Malformed, "into two weak ones, which takes it out of the graph");
-        assert_eq!(verdict(2, [1, 1]), Malformed, "a weak one, which changes only the spectrum");
-        assert_eq!(verdict(6, [3, 3]), Malformed, "into two solid ones");
+#[test]
+fn a_count_cannot_be_split() {
+    for form in [Plain, Packed] {
+        // Each read has a weak branch, whose path one part of a split count can join.
+        let branch = |read: &str| format!("{}{}", if &read[4..5] == "A" { 'C' } else { 'A' }, &read[5..35]);
+        let sequences = reads_of_one_bucket(4).into_iter().zip([2, 3, 4, 6]);
+        let sequences: Vec<_> =
+            sequences.flat_map(|(read, times)| [vec![branch(&read)], vec![read; times]].concat()).collect();
+        let params = Params::new(31, 3).unwrap();
+        let honest = TestJob::plan(&fasta(&sequences), params, [1, 1, 1], 1000).sealed_with(form).finished();
+        // The reducer's lie is passed on by honest graph tasks.
+        for liar in [TABLE, SHARD] {
+            // Two paths of one block that start alike are refused by any reader, so it takes a k-mer where they do not.
+            let verdict = |whole: u64, parts: [u64; 2]| {
+                let kmers = honest.entries(liar);
+                let candidates =
+                    (0..kmers.len()).filter(|&at| kmers[at].2 == whole && kmers[at].1.halves() == 2);
+                let mut verdicts = candidates.filter_map(|at| {
+                    let mut split = kmers.clone();
+                    let (bucket, kmer, _) = split.remove(at);
+                    split.extend(parts.map(|count| (bucket, kmer, count)));
+                    let output =
+                        DecodedOutput { kmers: split, ..DecodedOutput::default() }.encode(&honest.job, liar);
+                    let mut grid = honest.with_output(liar, output.ok()?);
+                    for task in grid.job.pipeline.consumers(TABLE).filter(|_| liar == TABLE) {
+                        grid.outputs.insert(task, pieces(grid.attempt(task, &grid.inputs(task)).ok()?));
+                    }
+                    Some(grid.joint_verdict(TABLE))
+                });
+                verdicts.next().unwrap_or_else(|| panic!("no count of {whole} can be split"))
+            };
+            assert_eq!(honest.edited(liar, |_| ()).joint_verdict(TABLE), Proven);
+            assert_eq!(verdict(4, [3, 1]), Malformed, "into a solid one and a weak one");
+            assert_eq!(verdict(3, [2, 1]), Malformed, "into two weak ones, which takes it out of the graph");
+            assert_eq!(verdict(2, [1, 1]), Malformed, "a weak one, which changes only the spectrum");
+            assert_eq!(verdict(6, [3, 3]), Malformed, "into two solid ones");
+        }
     }
 }
 
-fn a_kmer_cannot_be_in_both_lists_or_in_neither(form: WitnessForm) {
-    let honest = grid(form, 2, [1, 1, 1]);
-    let verdict = |edit: &dyn Fn(&mut Vec<Entry>)| honest.edited(SHARD, edit).joint_verdict(TABLE);
-    let solid = |kmers: &[Entry]| kmers[position(kmers, |count| count > 1)];
-    assert_eq!(verdict(&|kmers| kmers.push((solid(kmers).0, solid(kmers).1, 1))), Malformed);
-    assert_eq!(verdict(&|kmers| _ = kmers.remove(position(kmers, |count| count > 1))), Broken);
-    assert_eq!(verdict(&|kmers| _ = kmers.remove(position(kmers, |count| count == 1))), Broken);
+#[test]
+fn a_kmer_cannot_be_in_both_lists_or_in_neither() {
+    for form in [Plain, Packed] {
+        let honest = grid(form, 2, [1, 1, 1]);
+        let verdict = |edit: &dyn Fn(&mut Vec<Entry>)| honest.edited(SHARD, edit).joint_verdict(TABLE);
+        let solid = |kmers: &[Entry]| kmers[position(kmers, |count| count > 1)];
+        assert_eq!(verdict(&|kmers| kmers.push((solid(kmers).0, solid(kmers).1, 1))), Malformed);
+        assert_eq!(verdict(&|kmers| _ = kmers.remove(position(kmers, |count| count > 1))), Broken);
+        assert_eq!(verdict(&|kmers| _ = kmers.remove(position(kmers, |count| count == 1))), Broken);
+    }
 }
 
 #[test]
@@ -305,120 +287,143 @@ fn graph_tasks_cannot_trade_kmers_or_outputs() {
     assert_eq!(robbed.verdict_on(robbed.with_weak_blocks(&blocks)), Malformed);
 }
 
-fn a_shard_must_have_the_links_of_the_graph(form: WitnessForm) {
-    let honest = grid(form, 2, [1, 1, 1]);
-    let (job, buckets) = (&honest.job, honest.job.graph_buckets(0));
-    let solid: Vec<_> = honest.entries(SHARD).into_iter().filter(|entry| entry.2 >= 2).collect();
-    let verdict = |link: &dyn Fn(&mut Linker, &BucketSlice) -> Paths| {
-        let mut output =
-            if form == Plain { honest.with_weak_blocks(&honest.weak_blocks()) } else { honest.output(SHARD) };
-        let mut shard = ShardHeader { params: job.params, buckets: buckets.clone() }.encode();
-        let (mut writer, mut frames) = (BlockWriter::new(job.params, KmerClass::Solid), FrameWriter::new(0));
-        let mut digester = Digester::new(job.geometry, buckets.clone(), &honest.workspace);
-        for entries in solid.chunk_by(|one, next| one.0 == next.0) {
-            let (bucket, mut classes) = (entries[0].0, <[CountedKmers; 2]>::default());
-            entries.iter().for_each(|&(_, kmer, count)| classes[0].push(kmer, count));
-            let paths = link(
-                &mut Linker::new(job.geometry),
-                &BucketSlice { bucket, classes: &classes, is_cut: false },
-            );
-            let payload = writer.encode(&paths, &[]);
-            digester.add_block(bucket, &paths, payload).unwrap();
-            shard.extend(frames.frame(bucket, payload));
-        }
-        let mut spectrum = Spectrum::default();
-        spectrum.absorb(&mut &output[DIGEST][..]).unwrap();
-        output[DIGEST] = Digest { spectrum, ..digester.finish().unwrap() }.encode();
-        output[SHARD_PIECE as usize] = shard;
-        honest.verdict_on(output)
-    };
-    let by = |rule| {
-        move |linker: &mut Linker, slice: &BucketSlice| {
-            let paths = linker.link(slice, KmerClass::Solid, rule);
-            Paths { paths: paths.paths.clone(), counts: paths.counts.clone(), is_cut: false }
-        }
-    };
-    let not_at_all = |_: &mut Linker, slice: &BucketSlice| {
-        let mut kmers: Vec<_> = slice.classes[0].kmers.iter().zip(&slice.classes[0].counts).collect();
-        kmers.sort_by_key(|(kmer, _)| kmer.by_window());
-        let (paths, counts) =
-            kmers.into_iter().map(|(&kmer, &count)| (alone(slice.bucket, kmer), count)).unzip();
-        Paths { paths, counts, is_cut: false }
-    };
-    assert_eq!(verdict(&by(LinkRule::Unbranched)), Proven);
-    assert_eq!(verdict(&by(LinkRule::Heaviest)), Malformed, "paths that go through branches");
-    assert_eq!(verdict(&not_at_all), Malformed);
-}
-
-fn the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task(form: WitnessForm) {
-    let honest = grid(form, 2, [1, 1, 1]);
-    let mut digest = Digest::new(honest.job.graph_buckets(0));
-    digest.absorb(honest.outputs[&SHARD][DIGEST].reader()).unwrap();
-    digest.spectrum.add(1, 2).unwrap();
-    let mut output = honest.output(SHARD);
-    output[DIGEST] = digest.encode();
-    assert_eq!(honest.verdict_on(output), Malformed);
-
-    // The table ends with its spectrum's last line, and a zero.
-    let mut table = honest.output(TABLE);
-    *table[0].iter_mut().nth_back(1).unwrap() += 2;
-    assert_eq!(honest.with_output(TABLE, table).finished().joint_verdict(TABLE), Malformed);
-}
-
-/// The seal reads no table, so whatever passes is judged by the shards alone.
-fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard(form: WitnessForm) {
-    let honest = grid(form, 2, [1, 1, 1]);
-    let false_table = honest.edited(TABLE, |kmers| kmers[0].2 += 5);
-    assert_eq!(false_table.joint_verdict(TABLE), Broken, "the shard that follows from it");
-    let covered = false_table.with_output(SHARD, honest.output(SHARD)).finished();
-    assert_eq!((covered.joint_verdict(TABLE), covered.root()), (Proven, honest.root()));
-    assert_eq!(honest.verdict_on(false_table.output(SHARD)), Broken, "a false shard of a true table");
-}
-
-fn a_witness_may_be_spelled_in_any_way_and_changes_no_root(form: WitnessForm) {
-    for honest in [grid(form, 2, [1, 1, 1]), grid_with_a_cut_bucket(form)] {
-        let forged = forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Respell).unwrap();
-        let respelled = honest.with_output(SHARD, forged).finished();
-        assert!(respelled.output(SHARD) != honest.output(SHARD));
-        assert_eq!((respelled.joint_verdict(TABLE), respelled.root()), (Proven, honest.root()));
+#[test]
+fn a_shard_must_have_the_links_of_the_graph() {
+    for form in [Plain, Packed] {
+        let honest = grid(form, 2, [1, 1, 1]);
+        let (job, buckets) = (&honest.job, honest.job.graph_buckets(0));
+        let solid: Vec<_> = honest.entries(SHARD).into_iter().filter(|entry| entry.2 >= 2).collect();
+        let verdict = |link: &dyn Fn(&mut Linker, &BucketSlice) -> Paths| {
+            let mut output = if form == Plain {
+                honest.with_weak_blocks(&honest.weak_blocks())
+            } else {
+                honest.output(SHARD)
+            };
+            let mut shard = ShardHeader { params: job.params, buckets: buckets.clone() }.encode();
+            let (mut writer, mut frames) =
+                (BlockWriter::new(job.params, KmerClass::Solid), FrameWriter::new(0));
+            let mut digester = Digester::new(job.geometry, buckets.clone(), &honest.workspace);
+            for entries in solid.chunk_by(|one, next| one.0 == next.0) {
+                let (bucket, mut classes) = (entries[0].0, <[CountedKmers; 2]>::default());
+                entries.iter().for_each(|&(_, kmer, count)| classes[0].push(kmer, count));
+                let paths = link(
+                    &mut Linker::new(job.geometry),
+                    &BucketSlice { bucket, classes: &classes, is_cut: false },
+                );
+                let payload = writer.encode(&paths, &[]);
+                digester.add_block(bucket, &paths, payload).unwrap();
+                shard.extend(frames.frame(bucket, payload));
+            }
+            let mut spectrum = Spectrum::default();
+            spectrum.absorb(&mut &output[DIGEST][..]).unwrap();
+            output[DIGEST] = Digest { spectrum, ..digester.finish().unwrap() }.encode();
+            output[SHARD_PIECE as usize] = shard;
+            honest.verdict_on(output)
+        };
+        let by = |rule| {
+            move |linker: &mut Linker, slice: &BucketSlice| {
+                let paths = linker.link(slice, KmerClass::Solid, rule);
+                Paths { paths: paths.paths.clone(), counts: paths.counts.clone(), is_cut: false }
+            }
+        };
+        let not_at_all = |_: &mut Linker, slice: &BucketSlice| {
+            let mut kmers: Vec<_> = slice.classes[0].kmers.iter().zip(&slice.classes[0].counts).collect();
+            kmers.sort_by_key(|(kmer, _)| kmer.by_window());
+            let (paths, counts) =
+                kmers.into_iter().map(|(&kmer, &count)| (alone(slice.bucket, kmer), count)).unzip();
+            Paths { paths, counts, is_cut: false }
+        };
+        assert_eq!(verdict(&by(LinkRule::Unbranched)), Proven);
+        assert_eq!(verdict(&by(LinkRule::Heaviest)), Malformed, "paths that go through branches");
+        assert_eq!(verdict(&not_at_all), Malformed);
     }
 }
 
-fn honest_outputs_are_within_the_limit_and_padded_ones_are_not(form: WitnessForm) {
-    for honest in [grid(form, 1, [1, 1, 3]), grid(form, 2, [1, 1, 300]), grid_with_a_cut_bucket(form)] {
-        let limit = honest.job.output_bytes_max(TABLE, honest.expected(TABLE, &TallyKey::new(SECRET)));
-        let bytes = |output: Vec<Vec<u8>>| output.concat().len() as u64;
-        assert!(
-            honest.job.pipeline.consumers(TABLE).map(|it| bytes(honest.output(it))).sum::<u64>() <= limit
-        );
-        assert!(
-            bytes(forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Pad).unwrap()) > limit
-        );
+#[test]
+fn the_spectrum_cannot_be_changed_by_the_reducer_or_by_a_graph_task() {
+    for form in [Plain, Packed] {
+        let honest = grid(form, 2, [1, 1, 1]);
+        let mut digest = Digest::new(honest.job.graph_buckets(0));
+        digest.absorb(honest.outputs[&SHARD][DIGEST].reader()).unwrap();
+        digest.spectrum.add(1, 2).unwrap();
+        let mut output = honest.output(SHARD);
+        output[DIGEST] = digest.encode();
+        assert_eq!(honest.verdict_on(output), Malformed);
+
+        // The table ends with its spectrum's last line, and a zero.
+        let mut table = honest.output(TABLE);
+        *table[0].iter_mut().nth_back(1).unwrap() += 2;
+        assert_eq!(honest.with_output(TABLE, table).finished().joint_verdict(TABLE), Malformed);
+    }
+}
+
+/// The seal reads no table, so whatever passes is judged by the shards alone.
+#[test]
+fn a_reducer_and_a_graph_task_together_can_pass_only_the_true_shard() {
+    for form in [Plain, Packed] {
+        let honest = grid(form, 2, [1, 1, 1]);
+        let false_table = honest.edited(TABLE, |kmers| kmers[0].2 += 5);
+        assert_eq!(false_table.joint_verdict(TABLE), Broken, "the shard that follows from it");
+        let covered = false_table.with_output(SHARD, honest.output(SHARD)).finished();
+        assert_eq!((covered.joint_verdict(TABLE), covered.root()), (Proven, honest.root()));
+        assert_eq!(honest.verdict_on(false_table.output(SHARD)), Broken, "a false shard of a true table");
+    }
+}
+
+#[test]
+fn a_witness_may_be_spelled_in_any_way_and_changes_no_root() {
+    for form in [Plain, Packed] {
+        for honest in [grid(form, 2, [1, 1, 1]), grid_with_a_cut_bucket(form)] {
+            let forged =
+                forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Respell).unwrap();
+            let respelled = honest.with_output(SHARD, forged).finished();
+            assert!(respelled.output(SHARD) != honest.output(SHARD));
+            assert_eq!((respelled.joint_verdict(TABLE), respelled.root()), (Proven, honest.root()));
+        }
+    }
+}
+
+#[test]
+fn honest_outputs_are_within_the_limit_and_padded_ones_are_not() {
+    for form in [Plain, Packed] {
+        for honest in [grid(form, 1, [1, 1, 3]), grid(form, 2, [1, 1, 300]), grid_with_a_cut_bucket(form)] {
+            let limit = honest.job.output_bytes_max(TABLE, honest.expected(TABLE, &TallyKey::new(SECRET)));
+            let bytes = |output: Vec<Vec<u8>>| output.concat().len() as u64;
+            assert!(
+                honest.job.pipeline.consumers(TABLE).map(|it| bytes(honest.output(it))).sum::<u64>() <= limit
+            );
+            assert!(
+                bytes(forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Pad).unwrap())
+                    > limit
+            );
+        }
     }
 }
 
 /// Otherwise a reducer could have an honest graph task convicted.
-fn a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run(
-    form: WitnessForm,
-) {
-    let honest = grid_with_a_cut_bucket(form);
-    let table = honest.output(TABLE).remove(0);
-    let (mut reader, mut frames) = (FrameReader::new(&table[..], honest.job.graph_buckets(0)), Vec::new());
-    while let Some(bucket) = reader.advance().unwrap() {
-        frames.push((bucket, reader.payload().to_vec()));
-    }
-    let trailer = [&[0], reader.rest().unwrap()].concat();
-    let at = frames.windows(3).position(|it| it[0].0 == it[2].0).unwrap();
-    for order in [[2, 3, 0, 1], [0, 1, 0, 1], [0, 3, 2, 1]] {
-        let (mut shuffled, mut writer) = (frames.clone(), FrameWriter::new(0));
-        shuffled.splice(at..at + 4, order.map(|from| frames[at + from].clone()));
-        let piece: Vec<u8> =
-            shuffled.iter().flat_map(|(bucket, it)| writer.frame(*bucket, it).to_vec()).collect();
-        let inputs = [Piece::from_bytes([piece, trailer.clone()].concat())];
-        let output = honest.attempt(SHARD, &inputs).ok();
-        assert!(output == honest.attempt(SHARD, &inputs).ok());
-        if let Some(output) = output.filter(|it| honest.verdict_on(it.clone()) == Proven) {
-            assert!(output[..WITNESS] == honest.output(SHARD)[..WITNESS]);
+#[test]
+fn a_cut_table_with_its_slices_repeated_or_out_of_order_gives_the_same_output_in_every_run() {
+    for form in [Plain, Packed] {
+        let honest = grid_with_a_cut_bucket(form);
+        let table = honest.output(TABLE).remove(0);
+        let (mut reader, mut frames) =
+            (FrameReader::new(&table[..], honest.job.graph_buckets(0)), Vec::new());
+        while let Some(bucket) = reader.advance().unwrap() {
+            frames.push((bucket, reader.payload().to_vec()));
+        }
+        let trailer = [&[0], reader.rest().unwrap()].concat();
+        let at = frames.windows(3).position(|it| it[0].0 == it[2].0).unwrap();
+        for order in [[2, 3, 0, 1], [0, 1, 0, 1], [0, 3, 2, 1]] {
+            let (mut shuffled, mut writer) = (frames.clone(), FrameWriter::new(0));
+            shuffled.splice(at..at + 4, order.map(|from| frames[at + from].clone()));
+            let piece: Vec<u8> =
+                shuffled.iter().flat_map(|(bucket, it)| writer.frame(*bucket, it).to_vec()).collect();
+            let inputs = [Piece::from_bytes([piece, trailer.clone()].concat())];
+            let output = honest.attempt(SHARD, &inputs).ok();
+            assert!(output == honest.attempt(SHARD, &inputs).ok());
+            if let Some(output) = output.filter(|it| honest.verdict_on(it.clone()) == Proven) {
+                assert!(output[..WITNESS] == honest.output(SHARD)[..WITNESS]);
+            }
         }
     }
 }
