@@ -96,9 +96,18 @@ Nine of the [joint seal's attacks](joint-seal.md#the-attacks-and-their-tests) ru
 | Unpack a few bytes to many k-mers | Malformed | `a_few_bytes_cannot_unpack_to_many_kmers` |
 
 The last is what entropy coding invites: a likely symbol takes a hundredth of a bit. So a block must have a byte for each 16 k-mers, and half a byte for each run of equal counts. A writer pads one that is shorter, which changes no figure above.
-The first bound allowed over three times as many runs. A liar can still have a notary sort 100 bytes on disk for each that it sends, within the limit on an output's length. Seals that keep failing send the tasks to a notary.
+The first bound allowed over three times as many runs. A liar can still have a notary sort 100 bytes on disk for each that it sends, within the limit on an output's length. An independent check reached 70.
 
-The lab's liars pack with every second seed, so the small grids of other tests meet this seal too. The fuzz target `kmer-packed` ran RUNS1 million inputs, and `kmer-joint-table`, which now holds the two forms against each other, RUNS2 million. Neither found anything.
+**We first wrote that seals which keep failing send the tasks to a notary, and that was false.** The same check showed that a full disk counted as an outage, so such a seal was tried for ever. Now it counts, if a worker's packed witness is among what it read
+(`a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary`). Each of the twelve tries before that may still clear other jobs' copies from a notary's disk.
+And a disk that stays full for three minutes for another reason now sends honest tasks to notaries too. That costs only time. A limit on the sort's size would not end it, since a disk may have less room than any limit.
+
+The lab's liars pack with every second seed, so the small grids of other tests meet this seal too. The fuzz target `kmer-packed` ran 4.6 million inputs, and `kmer-joint-table`, which now holds the two forms against each other, 1.0 million. Neither found anything.
+
+## What the scheduler sees
+
+A packing task's output is its shard and its witness, and only the second crosses the link. The scheduler learns that share from the outputs that it has seen sealed, and applies it to its pacing and its forecast.
+Until the first seal after an election it overestimates by up to 60%. The simulator does not model a restored piece, so only a unit test covers this.
 
 ## Other options
 

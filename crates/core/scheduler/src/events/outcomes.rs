@@ -227,7 +227,9 @@ pub(super) fn gave_up(
             }
         }
     }
-    let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, kind, error.kind);
+    let counts = !error.kind.is_transient()
+        || retry::may_be_padded(state, job, task, kind, error.kind)
+        || retry::may_unpack_to_too_much(job, task, kind, error.kind);
     if kind.is_joint_seal(&job.pipeline, task) {
         state.wake_readers(job, task);
     }

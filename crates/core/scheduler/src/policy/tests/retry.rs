@@ -204,3 +204,23 @@ fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_outpu
         assert_eq!(kept.last(), Some(&verdicts::NO_PIECES), "it is hashed, to see whether it has an end");
     }
 }
+
+/// A false packed witness of the usual size can unpack to more than a notary has room to sort.
+#[test]
+fn a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary() {
+    let runs = [FailureKind::Program, FailureKind::DiskFull].map(|failure| {
+        let mut plan = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::JointSeal]);
+        plan.stages[2].extras.extend([Extra::Witness, Extra::Witness]);
+        let mut fixture = Fixture::new(plan);
+        (0..3).for_each(|stage| fixture.commit_stage(stage));
+        (1..=200).find(|_| {
+            let attempt = fixture.begin(NOTARY, REDUCER, AttemptKind::Seal);
+            let report = Report::GaveUp { attempt, error: failure.because("the sort has no room") };
+            let event = SchedulerEvent::Report { runner: node(NOTARY), report };
+            events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+            let needs = crate::policy::needs::TaskNeeds::of(&fixture.state, &fixture.job, REDUCER);
+            needs.run == Some(AttemptKind::Adjudicate)
+        })
+    });
+    assert_eq!(runs, [Some(13); 2], "failed seals until a notary runs the reducer");
+}
