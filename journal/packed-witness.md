@@ -102,6 +102,8 @@ The first bound allowed over three times as many runs. A liar can still have a n
 (`a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary`). Each of the twelve tries before that may still clear other jobs' copies from a notary's disk.
 And a disk that stays full for three minutes for another reason now sends honest tasks to notaries too. That costs only time. A limit on the sort's size would not end it, since a disk may have less room than any limit.
 
+An independent check drew 330 jobs of awkward reads at every k, and respelled their witnesses at random. Each restored the one true shard. `tests/respellings.rs` keeps 22 such jobs.
+
 The lab's liars pack with every second seed, so the small grids of other tests meet this seal too. The fuzz target `kmer-packed` ran 4.6 million inputs, and `kmer-joint-table`, which now holds the two forms against each other, 1.0 million. Neither found anything.
 
 ## What the scheduler sees

@@ -17,6 +17,7 @@ mod packed;
 mod packing;
 mod plans;
 mod quality;
+mod respellings;
 mod result;
 mod unitigs;
 
