@@ -20,7 +20,7 @@ pub struct ReadArgs {
     #[arg(long)]
     no_checksums: bool,
     /// Where reads wait while they are grouped, which makes them smaller to send. It takes a seventh of the size of plain FASTQ,
-    /// or else as much as is free [default: $TMPDIR, or the roomier of /var/tmp and the current folder]
+    /// or else as much as is free [default: $TMPDIR, or /var/tmp, or the current folder if only that has the room]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
     /// Send the reads in their files' order. That needs no scratch space and less CPU, but sends two to four times the bytes

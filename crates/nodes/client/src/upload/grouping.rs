@@ -46,7 +46,7 @@ const SHOWN_EVERY: Duration = Duration::from_millis(200);
 /// Whether and where a k-mer job's reads are grouped before they are sent.
 #[derive(Clone, Debug, Default)]
 pub enum GroupReads {
-    /// With scratch files in `$TMPDIR`, or else in whichever of `/var/tmp` and the current folder has more room.
+    /// With scratch files in `$TMPDIR`, or else in `/var/tmp`. If that may be too small, the current folder is taken if it has more room.
     #[default]
     Yes,
     /// With scratch files in this folder.
@@ -63,13 +63,16 @@ impl GroupReads {
         tempfile::tempfile_in(dir).map(drop).with_context(unusable)
     }
 
-    fn dir(&self) -> PathBuf {
+    /// `enough_bytes` would hold all the reads.
+    fn dir(&self, enough_bytes: u64) -> PathBuf {
         match self {
             Self::In(dir) => dir.clone(),
             _ if cfg!(unix) && env::var_os("TMPDIR").is_none() => {
                 let usable =
                     [".", TEMP_DIR_ON_DISK].into_iter().filter(|dir| tempfile::tempfile_in(dir).is_ok());
-                let roomiest = usable.max_by_key(|dir| DiskReserve::of(dir.as_ref()).room_bytes());
+                // The last of equals wins, and the current folder is more often on a network.
+                let roomiest = usable
+                    .max_by_key(|dir| DiskReserve::of(dir.as_ref()).room_bytes().min(Some(enough_bytes)));
                 roomiest.map_or_else(env::temp_dir, PathBuf::from)
             }
             _ => env::temp_dir(),
@@ -110,12 +113,14 @@ impl Uploader {
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         let (Grouping { choices }, fleet) =
             tokio::try_join!(self.client.grouping(self.job, self.source.0), self.client.fleet())?;
-        let (dir, read) = (options.grouping.dir(), ProgressBar::hidden());
+        let samples = MeasuredInput::Files(files).samples();
+        let enough_bytes = if pipes(&samples) > 0 { u64::MAX } else { bases(&samples) / 2 };
+        let (dir, read) = (options.grouping.dir(enough_bytes), ProgressBar::hidden());
         let (room, scratch) = room_in(&dir);
         let grouping = Options {
             packing,
             recorded: choices.into_iter().collect(),
-            is_rereadable: files.iter().all(|file| file.bytes.is_some()),
+            is_rereadable: pipes(&samples) == 0,
             threads: options.threads,
             room,
         };

@@ -30,8 +30,8 @@ pub struct Room {
 }
 
 impl Room {
-    /// About two billion bases then need no disk.
-    pub const MEMORY_BYTES: usize = 512 << 20;
+    /// With the blocks that are being filled, nearly two billion bases then need no disk.
+    pub const MEMORY_BYTES: usize = 256 << 20;
 }
 
 pub struct Store {
