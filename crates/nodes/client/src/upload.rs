@@ -252,7 +252,7 @@ impl Uploader {
         options: &ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         match input {
-            MeasuredInput::Files(files) => match self.grouped_packing(input, options) {
+            MeasuredInput::Files(files) => match self.grouped_packing(input, options).await {
                 Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
                 None => self.send(Cutter::start(program, files, cutting, options, &self.progress)).await,
             },

@@ -48,7 +48,7 @@ impl Outlet for Counter {
         Ok(())
     }
 
-    fn note_shortage(&self, _: Shortage) {}
+    fn note_shortage(&self, _: Shortage, _: Option<&io::Error>) {}
 }
 
 fn cpu_seconds() -> f64 {

@@ -74,8 +74,8 @@ pub trait Outlet: Sync {
     /// Takes a part. It may block.
     fn send(&self, part: Outgoing) -> io::Result<()>;
 
-    /// Tells the user what a lack of scratch space has cost.
-    fn note_shortage(&self, shortage: Shortage);
+    /// Tells the user what a lack of scratch space has cost. It comes with the disk's `refusal` of a write, if there was one.
+    fn note_shortage(&self, shortage: Shortage, refusal: Option<&io::Error>);
 }
 
 /// A part for the [`Outlet`].
@@ -166,7 +166,7 @@ impl<'a> Grouper<'a> {
     pub fn run<T>(&self, cut: impl Fn(&Emit, bool) -> Result<T, CutError>) -> Result<T, CutError> {
         let first = self.reading(|emit| cut(emit, true))?;
         while self.state().windows.is_deferring {
-            self.outlet.note_shortage(Shortage::Readings);
+            self.outlet.note_shortage(Shortage::Readings, self.store.refusal.get());
             self.reading(|emit| cut(emit, false))?;
         }
         Ok(first)
@@ -266,10 +266,10 @@ impl<'a> Grouper<'a> {
     fn make_room(&self, windows: &mut Windows, is_due: bool) {
         if windows.open.recorded.is_none() {
             windows.open.is_full = true;
-            self.outlet.note_shortage(Shortage::Windows);
+            self.outlet.note_shortage(Shortage::Windows, self.store.refusal.get());
         } else if !self.is_rereadable {
             windows.forget_record();
-            self.outlet.note_shortage(Shortage::Resending);
+            self.outlet.note_shortage(Shortage::Resending, self.store.refusal.get());
         } else {
             windows.is_deferring = true;
             let mut freed =

@@ -91,17 +91,30 @@ struct ToUploader {
     /// The plain parts' bytes that have been passed on, in either form.
     sent_bytes: Arc<AtomicU64>,
     progress: ProgressBar,
-    /// How the user knows the scratch space.
-    scratch: String,
+    /// The scratch folder, and its room at the start.
+    scratch: (PathBuf, u64),
     told: Mutex<BTreeSet<Shortage>>,
 }
 
 impl Uploader {
     /// How the reads are packed, if they are to be grouped.
-    pub(super) fn grouped_packing(&self, input: &MeasuredInput, options: &ReadOptions) -> Option<Packing> {
+    pub(super) async fn grouped_packing(
+        &self,
+        input: &MeasuredInput<'_>,
+        options: &ReadOptions,
+    ) -> Option<Packing> {
         let samples = input.samples();
-        let is_worth_it = pipes(&samples) > 0 || bases(&samples) >= GROUPED_BASES_MIN;
-        self.groupable.filter(|_| is_worth_it && !matches!(options.grouping, GroupReads::No))
+        let packing =
+            self.groupable.filter(|_| pipes(&samples) > 0 || bases(&samples) >= GROUPED_BASES_MIN)?;
+        if !matches!(options.grouping, GroupReads::No) {
+            return Some(packing);
+        }
+        let earlier = self.client.grouping(self.job, self.source.0).await.unwrap_or_default();
+        if earlier.choices.iter().any(|&(_, window)| window != PLAIN) {
+            let cost = "this upload began with grouped reads. With --no-grouping they are sent again, and both copies count in your quota";
+            warn(&self.progress, &format!("{cost}. To begin afresh: assay job delete {}", self.job));
+        }
+        None
     }
 
     pub(super) async fn send_grouped(
@@ -116,7 +129,8 @@ impl Uploader {
         let samples = MeasuredInput::Files(files).samples();
         let enough_bytes = if pipes(&samples) > 0 { u64::MAX } else { bases(&samples) / 2 };
         let (dir, read) = (options.grouping.dir(enough_bytes), ProgressBar::hidden());
-        let (room, scratch) = room_in(&dir);
+        let room = room_in(&dir);
+        let scratch = (dir, (room.spare_bytes)());
         let grouping = Options {
             packing,
             recorded: choices.into_iter().collect(),
@@ -228,7 +242,7 @@ impl Outlet for ToUploader {
         Ok(())
     }
 
-    fn note_shortage(&self, shortage: Shortage) {
+    fn note_shortage(&self, shortage: Shortage, refusal: Option<&io::Error>) {
         let cost = match shortage {
             Shortage::Windows => "to group all the reads at once, so more bytes are sent",
             Shortage::Readings => "to group the reads as this upload began to, so the files are read again",
@@ -236,24 +250,24 @@ impl Outlet for ToUploader {
                 "to group the pipe's reads as this upload began to, so some are sent again"
             }
         };
+        let (dir, room) = (self.scratch.0.display(), DecimalBytes(self.scratch.1));
+        let lack = match refusal {
+            Some(cause) => {
+                format!("scratch files cannot be written in {dir}: {cause}. There is too little room")
+            }
+            None => format!("the scratch space in {dir} ({room} at the start) is too little"),
+        };
         if self.told.lock().unwrap().insert(shortage) {
-            warn(
-                &self.progress,
-                &format!("{} is too little {cost}. --scratch names another folder", self.scratch),
-            );
+            warn(&self.progress, &format!("{lack} {cost}. --scratch names another folder"));
         }
     }
 }
 
-/// The room for grouping, and what to call it.
-fn room_in(dir: &Path) -> (Room, String) {
+fn room_in(dir: &Path) -> Room {
     let disk = DiskReserve::of(dir);
-    let free = disk.room_bytes().unwrap_or(0);
-    let left_free = free / LEFT_FREE_ONE_IN;
+    let left_free = disk.room_bytes().unwrap_or(0) / LEFT_FREE_ONE_IN;
     let spare_bytes = Box::new(move || disk.room_bytes().unwrap_or(0).saturating_sub(left_free));
-    let name =
-        format!("the scratch space in {} ({} at the start)", dir.display(), DecimalBytes(free - left_free));
-    (Room { memory_bytes: Room::MEMORY_BYTES, dir: dir.into(), spare_bytes }, name)
+    Room { memory_bytes: Room::MEMORY_BYTES, dir: dir.into(), spare_bytes }
 }
 
 /// The share of one of so many `sources`.

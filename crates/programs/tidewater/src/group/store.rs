@@ -9,7 +9,7 @@ use std::{
     io::{self, Read, Seek, SeekFrom, Write},
     mem,
     path::PathBuf,
-    sync::Mutex,
+    sync::{Mutex, OnceLock},
 };
 
 /// A file takes one writer at a time, so blocks are dealt among this many.
@@ -39,6 +39,8 @@ pub struct Store {
     block_bytes: usize,
     slots: Mutex<Slots>,
     files: [Mutex<Option<File>>; FILES],
+    /// Why the disk first refused a block.
+    pub refusal: OnceLock<io::Error>,
 }
 
 #[derive(Default)]
@@ -68,7 +70,13 @@ pub struct Pile {
 
 impl Store {
     pub fn new(room: Room, block_bytes: usize) -> Self {
-        Self { room, block_bytes, slots: Mutex::default(), files: Default::default() }
+        Self {
+            room,
+            block_bytes,
+            slots: Mutex::default(),
+            files: Default::default(),
+            refusal: OnceLock::new(),
+        }
     }
 
     /// The bytes that it could hold now, with those that it does.
@@ -129,7 +137,7 @@ impl Store {
     /// Takes the bytes of a full block.
     fn put(&self, bytes: &mut Vec<u8>) -> Block {
         if let Some(slot) = self.slot_on_disk() {
-            if self.write(slot, bytes).is_ok() {
+            if self.write(slot, bytes).map_err(|cause| self.refusal.set(cause)).is_ok() {
                 let checksum = crc32fast::hash(bytes);
                 bytes.clear();
                 return Block { slot, checksum };

@@ -32,6 +32,7 @@ struct Grid {
     /// It stops the upload once it has so many parts.
     parts_max: Option<usize>,
     is_stopped: AtomicBool,
+    is_told_of_refusal: AtomicBool,
 }
 
 impl Outlet for Grid {
@@ -59,7 +60,8 @@ impl Outlet for Grid {
         Ok(())
     }
 
-    fn note_shortage(&self, shortage: Shortage) {
+    fn note_shortage(&self, shortage: Shortage, refusal: Option<&io::Error>) {
+        self.is_told_of_refusal.fetch_or(refusal.is_some(), Relaxed);
         self.shortages.lock().unwrap().push(shortage);
     }
 }
@@ -317,6 +319,7 @@ fn a_disk_that_takes_nothing_costs_only_windows() {
     let machine = Machine { memory_bytes: 100_000, ..ROOMY };
     machine.grouper(&grid, "/no/such/folder".as_ref()).run(|emit, _| machine.cut(&plain, emit)).unwrap();
     assert!(grid.windows() > 1 && sequences(&grid.parts()) == sequences(&plain));
+    assert!(grid.is_told_of_refusal.into_inner());
 }
 
 #[test]
