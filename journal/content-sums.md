@@ -51,7 +51,9 @@ At first only the tally gave a sum. The lab's grids without seals tally nothing,
 ## Repeated commands
 
 A key used to find its job only if the files gave the same parts. Grouping depends on the machine and the link, so a k-mer job is now also known by the sum of its files' [fingerprints](input-fingerprints.md).
-The ledger keeps that sum with the key, since a failed job loses its list of files. A source that is added again is known in the same way. A user's pipeline may depend on the order of its records, and still goes by its parts.
+The ledger keeps that sum with the key, since a failed job loses its list of files. A source that is added again is known in the same way, and its new parts replace the old.
+At first it kept the old ones. An independent check lost those, and added the source again with less scratch space, so that it was grouped otherwise: that upload could never be closed.
+A user's pipeline may depend on the order of its records, and still goes by its parts.
 
 Nothing else needed a change. A dataset's name covers its upload's id, so two uploads never shared one. Repeated files were already found by fingerprints, and a sample goes by its key.
 

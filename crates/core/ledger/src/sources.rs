@@ -24,6 +24,13 @@ pub struct FinishedSource {
     pub inputs: Vec<InputSummary>,
 }
 
+impl FinishedSource {
+    fn has_records_of(&self, other: &Self) -> bool {
+        let records = InputSummary::joint_fingerprint(&self.inputs);
+        records.is_some() && records == InputSummary::joint_fingerprint(&other.inputs)
+    }
+}
+
 impl Ledger {
     /// How many files each source of an open upload has, and how long their names are, as far as it has said.
     pub fn source_lists(&self, id: JobId) -> impl Iterator<Item = (u32, (u64, u64))> {
@@ -46,24 +53,28 @@ impl Ledger {
         Outcome::Done
     }
 
-    pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
+    pub(crate) fn finish_source(&mut self, id: JobId, index: u32, mut source: FinishedSource) -> Outcome {
         self.keep_upload(id);
         let Some(upload) = self.upload(id) else { return Outcome::Refused(Refusal::UnknownJob) };
         let invalid = |why: String| Outcome::Refused(Refusal::InvalidJob(why));
         match upload.sources.get(index as usize) {
             None => return invalid(format!("it has no source {index}")),
             Some(Some(earlier)) if earlier.parts == source.parts => return Outcome::Done,
+            // The same records may be grouped into other parts, and the earlier ones may be lost.
+            Some(Some(earlier)) if self.format() >= 8 && earlier.has_records_of(&source) => {
+                source.inputs.clone_from(&earlier.inputs)
+            }
             Some(Some(_)) => return Outcome::Refused(Refusal::SourceDiffers(index)),
             Some(None) => {}
         }
-        let all = || upload.sources.iter().flatten().map(Arc::as_ref).chain([&source]);
+        let mut upload = upload.clone();
+        upload.sources[index as usize] = Some(Arc::new(source));
+        let all = || upload.sources.iter().flatten();
         if all().map(|it| it.parts.len()).sum::<usize>() > PARTS_MAX as usize
             || all().map(|it| it.inputs.len()).sum::<usize>() > FILES_MAX
         {
             return invalid(format!("its sources have over {PARTS_MAX} parts or {FILES_MAX} files"));
         }
-        let mut upload = upload.clone();
-        upload.sources[index as usize] = Some(Arc::new(source));
         if let Err(refusal) = self.set_upload_load(id, Load::of_upload(&upload, self.early_load(id))) {
             return Outcome::Refused(refusal);
         }

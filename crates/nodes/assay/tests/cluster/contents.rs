@@ -211,7 +211,11 @@ fn no_such_bug_lets_a_source_finish() {
     let close = || block_on(client.close_sources(job, None, false, false));
     assert!(close().unwrap_err().to_string().contains("not every source has finished"));
     add(NO_BUG).unwrap();
+    let sources = || block_on(client.upload_sources(job)).unwrap().sources;
+    let first = sources();
     add(|bins| bins[0].reverse()).expect("it has the same reads, in other parts");
+    assert_ne!(sources(), first, "the first parts may be lost, so the new ones must take their place");
+    assert_caught("a dropped read", add(BUGS[0].1));
     close().unwrap();
     reads.expect_result(&cluster, job);
 }

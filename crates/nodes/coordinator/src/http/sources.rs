@@ -117,8 +117,8 @@ pub async fn finish(
     let parts = checked(&shared, id, &acks).await?;
     contents::check_sum(&acks, content_sum)?;
     contents::note_sizes(&shared, &submitter, id, &acks).await?;
-    let mut source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
-    // A source that has finished cannot be changed, so this is the time to tell its user.
+    let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
+    // The reads of a source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
         let mut seen = SeenSources::default();
         finished(upload).for_each(|(at, other)| _ = seen.add(at, other));
@@ -130,13 +130,6 @@ pub async fn finish(
         && !may_be_same_files(&earlier.inputs, &source.inputs)
     {
         return Err(refused(Refusal::SourceDiffers(index)));
-    }
-    // The same records may have been grouped into other parts. The source stays as it was, if all of that is still stored.
-    if let Some(Some(earlier)) = upload.sources.get(index as usize)
-        && let Some(records) = InputSummary::joint_fingerprint(&earlier.inputs)
-        && InputSummary::joint_fingerprint(&source.inputs) == Some(records)
-    {
-        source.parts.clone_from(&earlier.parts);
     }
     stored::confirm(&shared, id, &source.parts).await?;
     submitter.order(&shared, Action::FinishSource { upload: id, index, source }).await?;
