@@ -23,6 +23,7 @@ pub struct SuperKmerTallier {
     /// One for each length, and how many of its lanes are in use.
     batches: Box<[Batch; FLANK_MAX + 1]>,
     used: [u8; FLANK_MAX + 1],
+    weights_are_repeats: bool,
 }
 
 /// Super-k-mers of one length that wait for the cipher.
@@ -42,7 +43,28 @@ impl SuperKmerTallier {
     pub fn new(key: &TallyKey, reducers: u32, geometry: Geometry) -> Self {
         let batch = Batch { heads: [0; _], tails_and_buckets: [0; _], weights: ONES, is_weighted: false };
         let tallier = Tallier::new(key, reducers as usize);
-        Self { geometry, reducers, tallier, batches: Box::new([batch; _]), used: [0; _] }
+        Self {
+            geometry,
+            reducers,
+            tallier,
+            batches: Box::new([batch; _]),
+            used: [0; _],
+            weights_are_repeats: false,
+        }
+    }
+
+    /// Makes a weight count for as many [bits](Tally::bits) as that many super-k-mers without one would.
+    pub fn of_repeats(self) -> Self {
+        Self { weights_are_repeats: true, ..self }
+    }
+
+    /// Like [`add`](Self::add), where weights are common.
+    #[inline(always)]
+    pub fn add_weighted(&mut self, super_kmer: SuperKmer, weight: u64) {
+        let more = super_kmer.more as usize;
+        let (batch, lane) = (&mut self.batches[more], usize::from(self.used[more]) % LANES);
+        (batch.weights[lane], batch.is_weighted) = (weight, true);
+        self.add(super_kmer, 1);
     }
 
     #[inline(always)]
@@ -68,7 +90,14 @@ impl SuperKmerTallier {
     fn settle(&mut self, more: u32) {
         let (batch, used) = (&mut self.batches[more as usize], std::mem::take(&mut self.used[more as usize]));
         let weights = &if batch.is_weighted { &batch.weights } else { &ONES }[..used.into()];
-        let lanes = FullBatch { batch, weights, more, reducers: self.reducers, geometry: self.geometry };
+        let lanes = FullBatch {
+            batch,
+            weights,
+            more,
+            reducers: self.reducers,
+            geometry: self.geometry,
+            weights_are_repeats: self.weights_are_repeats,
+        };
         cpu::fastest(
             #[inline(always)]
             || self.tallier.add_lanes(&lanes),
@@ -83,6 +112,7 @@ impl SuperKmerTallier {
 struct FullBatch<'a> {
     batch: &'a Batch,
     weights: &'a [u64],
+    weights_are_repeats: bool,
     more: u32,
     reducers: u32,
     geometry: Geometry,
@@ -118,6 +148,9 @@ impl Lanes for FullBatch<'_> {
 
     #[inline(always)]
     fn bits(&self, weight: u64) -> u64 {
-        super_kmer_bits_max(self.more, weight, self.geometry)
+        match self.weights_are_repeats {
+            true => weight * super_kmer_bits_max(self.more, 1, self.geometry),
+            false => super_kmer_bits_max(self.more, weight, self.geometry),
+        }
     }
 }

@@ -20,6 +20,7 @@ mod form;
 mod limits;
 mod links;
 mod packed;
+mod repeats;
 mod witness;
 
 use std::{
@@ -32,7 +33,8 @@ use assay_dataflow::{PartContents, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
 use self::{
-    batches::SuperKmerTallier, distinct::DistinctChecker, form::FormChecker, witness::WitnessChecker,
+    batches::SuperKmerTallier, distinct::DistinctChecker, form::FormChecker, repeats::PartTallier,
+    witness::WitnessChecker,
 };
 use crate::{
     Params, cpu,
@@ -81,7 +83,7 @@ impl Seal for KmerJob {
         part: &Piece,
     ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
         let mut seen = PartSum::default();
-        let mut tallier = SuperKmerTallier::new(key, self.reducers(), self.geometry);
+        let mut tallier = PartTallier::new(key, self, part);
         count::scan(
             self,
             part,

@@ -108,6 +108,25 @@ fn a_notary_finds_the_same_tally_and_contents_as_in_the_plain_part() {
 }
 
 #[test]
+fn counting_repeats_first_changes_no_bit_of_a_tally() {
+    for (shape, k) in [(Shape::Natural, 31), (Shape::Hot, 31), (Shape::Natural, 15)] {
+        let (text, params) = (reads(shape, 1_000_000), Params::new(k, 2).unwrap());
+        let coded = Piece::from_bytes(coded(&text, 1 << 20).concat());
+        assert!(
+            unpacked_bytes(&coded, packing()).unwrap() > 4 * coded.name().bytes,
+            "{shape} has too few repeats"
+        );
+        let job = TestJob::plan(b">\nA\n", params, [1, 7, 7], 1000).job;
+        let plain = Piece::from_bytes(cut(&text, Params::default(), 1 << 20).concat());
+        let [plain, coded] = [plain, coded].map(|part| {
+            let tallies = job.tally_part(&TallyKey::new(SECRET), &part).unwrap();
+            Vec::from_iter(tallies.into_iter().map(Tally::to_secret_bytes))
+        });
+        assert!(plain == coded, "{shape} at k = {k}");
+    }
+}
+
+#[test]
 fn redundant_reads_shrink_and_say_what_they_unpack_to() {
     const BASES: u64 = 2_000_000;
     for (shape, bytes_per_base_max) in [(Shape::Natural, 0.05), (Shape::Ocean, 0.11), (Shape::Soil, 0.17)] {
