@@ -44,6 +44,8 @@ pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
 /// A holder delays nothing if it will be done within this many times what the job's transfers have left. Shares are fitted to
 /// lines only so well, and those that finish a little late are not worth copying.
 pub const LAG_TOLERATED: f64 = 2.0;
+/// So many of the workers that have lately served a notary well are remembered, for repairs (`policy::redo::withheld`).
+pub const PROVEN_SENDERS_MAX: usize = 512;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
 /// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds.

@@ -18,6 +18,7 @@ mod quarantine;
 mod ranking;
 mod read_order;
 mod runner;
+mod served;
 mod skew;
 mod splits;
 mod standstill;

@@ -14,6 +14,7 @@ mod reconsider;
 mod redo;
 pub(crate) mod splits;
 mod tick;
+pub(crate) mod withheld;
 
 use assay_ledger::{Command, Job, Ledger};
 use assay_protocol::ToRunner;

@@ -15,7 +15,7 @@ use crate::{
     step::{
         attempts,
         eviction::{self, FullDisk},
-        probation,
+        probation, withheld,
     },
 };
 
@@ -56,6 +56,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| standstill::note_outcome(state, job, id));
+            ledger.running_job(job).into_iter().for_each(|job| withheld::note_outcome(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| laps::note_outcome(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;

@@ -10,7 +10,8 @@ use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
 use super::{
-    estimate, eviction, inflow, outflow, pace, passes, reach, seals, shares, shuffle, splits, standing, tiny,
+    estimate, eviction, inflow, outflow, pace, passes, reach, redo::withheld, seals, shares, shuffle, splits,
+    standing, tiny,
 };
 use crate::{
     params::{
@@ -235,6 +236,7 @@ impl<'a> PlacementSearch<'a> {
             let others = local.filter(|it| !standing::would_repeat_its_own_word(state, job, task, it));
             self.earliest(others.filter(|it| is_fit(it, 1)))
         })
+        .or_else(|| self.earliest(withheld::proven_senders(state, job, task).filter(|it| is_fit(it, 1))))
         .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder))))
         .or_else(|| {
             let connected = tiny::connected_runner(state, job, task, kind);

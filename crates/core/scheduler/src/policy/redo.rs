@@ -13,12 +13,14 @@
 //! Redoing cannot feed itself, because a fresh attempt's estimate includes the wait for capacity, and because the
 //! margin grows with the share of the stage that has been redone. Slow work is never cancelled: the first to finish wins.
 //!
-//! Where lines are idle a fresh attempt costs next to nothing, and blames nobody ([`idle_lines`]).
+//! Where lines are idle a fresh attempt costs next to nothing, and blames nobody ([`idle_lines`]). A worker that plainly keeps its outputs
+//! from the notaries is not weighed at all ([`withheld`]).
 
 pub(crate) mod attempts;
 pub(crate) mod cut_off;
 pub(crate) mod idle_lines;
 pub(crate) mod outputs;
+pub(crate) mod withheld;
 
 use std::time::Duration;
 

@@ -49,6 +49,8 @@ pub(crate) struct AttemptState {
     pub is_overtaken: bool,
     /// The moment from which it counts as waited for. A pause of its clock moves this forward.
     pub clock_start: Duration,
+    /// For a notary's read: since when its holders have sent next to nothing.
+    pub starved_since: Option<Duration>,
     /// It has run late. It may go on, and may still finish first, but the task gets a rival.
     pub is_late: bool,
     /// Its notary has said that it lacks room. If it succeeds all the same, the notary keeps no copy of the output.

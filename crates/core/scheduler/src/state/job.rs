@@ -11,6 +11,7 @@ use super::{
     Absence, Admission, AttemptState, Demand, Interruption, POOLS, Pass, Passing, Place, Principal, SlotPool,
     Waits, Watch,
     read_order::{ReadOrder, is_ordered_read},
+    served::Served,
     skew::Skew,
 };
 use crate::{
@@ -60,6 +61,7 @@ pub(crate) struct JobState {
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
     pub watch: Watch,
+    pub served: Served,
     pub forecaster: Forecaster,
     /// For how long notaries have computed for it.
     pub notary_cpu: Duration,
@@ -231,6 +233,8 @@ pub(crate) struct TaskState {
     /// For how long its holders have been too slow. Time in which they were fast enough is subtracted, so an
     /// occasional burst does not reset it.
     pub slow_for: Duration,
+    /// One notary has given up reading it, for want of bytes (`policy::redo::withheld`).
+    pub has_starved_a_notary: bool,
     pub absence: Absence,
     pub interruption: Option<Box<Interruption>>,
     /// Its holders have been too slow for long enough, so another worker is to make it again.
@@ -293,6 +297,7 @@ impl JobState {
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,
             watch: Watch::default(),
+            served: Served::default(),
             forecaster: Forecaster::default(),
             notary_cpu: Duration::ZERO,
         }

@@ -183,6 +183,7 @@ pub(crate) fn begin(
         has_waited_for_repair: false,
         is_overtaken: false,
         clock_start: state.now,
+        starved_since: None,
         is_late: false,
         lacks_room: false,
         keeps_nothing: false,

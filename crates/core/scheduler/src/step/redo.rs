@@ -7,7 +7,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, AttemptKind};
 
-use super::{attempts, probation};
+use super::{attempts, probation, withheld};
 use crate::{
     backstop,
     policy::{
@@ -46,7 +46,12 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeI
     // Oldest first, so that those get the rivals when the budget is short.
     for id in state.attempts.keys().copied().collect::<Vec<_>>() {
         if let Some(job) = state.attempts.get(&id).and_then(|attempt| ledger.running_job(attempt.job)) {
-            review_attempt(state, ledger, job, id);
+            if state.attempts[&id].pool == SlotPool::Notary {
+                withheld::review(state, ledger, job, id);
+            }
+            if state.attempts.contains_key(&id) {
+                review_attempt(state, ledger, job, id);
+            }
         }
     }
 }
