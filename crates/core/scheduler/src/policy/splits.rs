@@ -10,7 +10,6 @@
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_liveness::LEASE;
 use assay_protocol::SPLIT_COPIES_SINCE;
 
 use super::{estimate, eviction, shuffle};
@@ -28,11 +27,11 @@ pub(crate) fn is_split(job: &Job, id: TaskId) -> bool {
 }
 
 /// Whether a job's splits are worth reading from workers, to spare the notaries' link.
-fn is_link_worth_sparing(state: &State, job: &Job) -> bool {
+pub(crate) fn is_link_worth_sparing(state: &State, job: &Job) -> bool {
     let fleet = state.throughput.fleet();
     // A smaller input can be sent again in the time that it takes to notice a departure.
     fleet.is_notary_link_scarce()
-        && job.input.bytes as f64 > fleet.notary_rate * LEASE.as_secs_f64()
+        && job.input.bytes as f64 > fleet.notary_rate * state.reconnect_time().as_secs_f64()
         && !shuffle::has_enough_workers(state, job, job.pipeline.input_stage())
 }
 

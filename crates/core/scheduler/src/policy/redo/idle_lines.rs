@@ -10,7 +10,7 @@ use assay_protocol::AttemptId;
 
 use crate::{
     params::{FRESH_ATTEMPT_MIN, LAG_TOLERATED},
-    policy::{estimate, needs, shares, shuffle},
+    policy::{estimate, needs, shares, shuffle, splits},
     state::{AttemptState, SlotPool, State},
 };
 
@@ -27,6 +27,8 @@ pub(crate) fn are_twins_free(state: &State, job: &Job, stage: u8) -> bool {
         || is_mostly_sent
         || shuffle::is_paced_by_upload(job)
         || state.fleet.departures == 0
+        // A lost output is then made again from a copy of its split, and twins would only crowd the notaries' link.
+        || splits::is_link_worth_sparing(state, job)
     {
         return false;
     }
