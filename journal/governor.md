@@ -62,6 +62,7 @@ and charge for them again. Mending that seems to have raised a busy holder's use
 
 ## What is left
 
+- A queue at the notaries' site looked like one at home. [That is mended](site-queue.md) for most workers.
 - Holders that reach one reader together still send their first 12 KiB unasked. For about 20 s of a job on 150 homes, the owners' p95 is 65 to 160 ms.
 - On Windows and macOS, and without UDP, a worker that waits for its CPU still downloads more slowly than it could.
 - No test has an owner who downloads.

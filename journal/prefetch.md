@@ -6,7 +6,7 @@
   pass from worker to worker in the same way. It is all a hint: the notaries still have everything.
 - **Result.** Simulated at full size, the input is sent 1.2 times instead of 1.49, and one seed takes 1.73 hours instead of 2.18. Another takes 2.06, so **the aim of 1.5 hours is missed.**
   Where the upload takes seconds, as in `pilot` and `miniature`, no time is gained, and a few more bytes are sent.
-- **Status.** Current for side inputs only. Parts are no longer prefetched, since [mappers run during the upload](early-work.md). The rules are in [`schedule/policy/prefetch`](../crates/core/scheduler/src/policy/prefetch.rs).
+- **Status.** Current for side inputs only. Parts are no longer prefetched, since [mappers run during the upload](early-work.md), but [are copied afterwards](split-copies.md). The rules are in [`schedule/policy/prefetch`](../crates/core/scheduler/src/policy/prefetch.rs).
 
 [The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
 

@@ -40,5 +40,5 @@ The simulated twin of `commons` went from 487 s to 436, and `tenth`, at 10 Gbit/
   Adding a mapper's time to the forecast of a last repair made most other seeds worse. So the test now takes all 20, with the same limits: the worst error for each run, and the share for all together. An independent check added that at most five may miss, which leaves no margin.
 
 ## What is left
-- The input still leaves 1.9 times. Each hour a tenth of the mappers' outputs are lost, and audits after a broken seal are outside the window. Only copies within the fleet can mend that.
+- The input still leaves 1.9 times. Each hour a tenth of the mappers' outputs are lost, and audits after a broken seal are outside the window. Only [copies within the fleet](split-copies.md) can mend that.
 - Reducers end long before the inbound link can seal them, and a quarter are lost while they wait.
