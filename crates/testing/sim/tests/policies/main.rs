@@ -19,6 +19,7 @@ mod sizes;
 mod sources;
 mod speculation;
 mod splits;
+mod withheld;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -133,3 +133,13 @@ fn a_worker_earns_no_repairs_by_claiming_splits() {
     let repairs = attempts(&grid, job, 0, AttemptKind::Restore);
     assert!(repairs.len() > 5 && repairs.iter().all(|it| it.who != hoarder), "{repairs:?}");
 }
+
+#[test]
+fn no_mapper_is_run_twice_in_advance() {
+    let mut grid = behind_a_slow_link();
+    let gone = add(&mut grid, 200, MachineModel::HOME)[0];
+    grid.kill(gone, true);
+    let job = run(&mut grid, tidewater_job(1e9, MAPPERS, 8, 8));
+    // The first few may get rivals, while their stage's time is a guess.
+    assert!(attempts(&grid, job, 0, AttemptKind::Produce).len() < MAPPERS as usize + 5);
+}

@@ -22,13 +22,18 @@ pub(crate) fn are_twins_free(state: &State, job: &Job, stage: u8) -> bool {
     let counts = job.counts(stage);
     let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
         && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
+    // Twins may send the whole input again. If that takes longer than a holder needs for its outputs, the notaries' link is what the job
+    // waits for, and copies of the splits do their work.
+    let fleet = state.throughput.fleet();
+    let held_bytes = estimate::rounds(state, job, stage) * estimate::output_bytes(state, job, stage) as f64;
+    let is_costly = splits::is_link_worth_sparing(state, job)
+        && job.input.bytes as f64 / fleet.notary_rate > held_bytes / fleet.line_rate;
     // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
     if !job.feeds_a_shuffle(stage)
         || is_mostly_sent
         || shuffle::is_paced_by_upload(job)
         || state.fleet.departures == 0
-        // A lost output is then made again from a copy of its split, and twins would only crowd the notaries' link.
-        || splits::is_link_worth_sparing(state, job)
+        || is_costly
     {
         return false;
     }
