@@ -50,7 +50,7 @@ The simulator gave 1.14 for `commons` at the first try. Real processes gave 2.2,
 1. **Measured rates fell to the floor.** Spot checks crawled over the full inbound link, and that lowered their holders' records to 62 kB/s. The link then no longer seemed scarce, so no copy was made, and the window of mappers doubled.
    Reads that wait for a scarce link now lower no record, and the window goes by timed rates there.
 2. **Every worker throttled itself** to 12.5 kB/s, because [its governor took the site's queue for its own](site-queue.md).
-3. **Twins.** Where lines were idle and workers left, every mapper was run twice, from the notaries and outside the window. One run had 326 attempts at mappers under way. This is the likely cause of the 120 that [an earlier run](work-in-time.md) left unexplained. Twins are no longer made where splits are copied.
+3. **Twins.** Where lines were idle and workers left, every mapper was run twice, from the notaries and outside the window. One run had 326 attempts at mappers under way. This is the likely cause of the 120 that [an earlier run](work-in-time.md) left unexplained. Twins are no longer made where the input takes longer to send than a holder's outputs do.
 
 `lab bench commons --legs hostile --bases 600M --workers 50 --site-link 20 --notaries 4`, with plain parts. These are single runs of development builds, on cores that other work kept full.
 
@@ -60,7 +60,8 @@ The simulator gave 1.14 for `commons` at the first try. Real processes gave 2.2,
 | Records that a scarce link does not lower, and paced reducers | 190 | 1.73 |
 | The governor leaves the site's queue out | 153 | 1.12 |
 
-With `--bases 1500M`, 125 workers and grouped reads, a build with twins still sent it 2.27 times, on a machine at a load of 150.
+**With `--bases 1500M`, 125 workers and grouped reads, the aim of 1.15 is missed.** A build with twins took 219 s and sent the input 2.27 times. One without took 187 s and sent it 1.68 times.
+The machine's 32 cores had a load of 150 to 200, and at one time 118 attempts at mappers were under way, so late mappers' rivals are the likely cause. That was not traced.
 
 ## Outages and attackers
 The simulator's tests of this (`policies/splits.rs`) have 60 workers and 60 mappers, and assert these bounds.
