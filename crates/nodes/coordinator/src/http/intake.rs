@@ -58,6 +58,7 @@ pub async fn open(
     shared.config.apply_assurance(&mut draft);
     // A client that has been upgraded since its first try plans the same job for a newer version of the program.
     let earlier = submitter.ledger.draft_of_key(&submitter.name, &key);
+    earlier.map_or(Ok(()), |earlier| check_can_cut(&headers, earlier))?;
     let version = earlier.unwrap_or(&draft).program.version;
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
@@ -144,6 +145,15 @@ pub(super) fn check_client(headers: &HeaderMap, draft: &Pipeline) -> Result<(), 
         return Err(
             Cause::Invalid.because("this grid takes uploads only from assay 0.8.0 or later; upgrade assay")
         );
+    }
+    check_can_cut(headers, draft)
+}
+
+/// Refuses a client of 0.8.0 an upload whose reads may be grouped. It would say only that it lacks the program's version.
+fn check_can_cut(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
+    let is_previous = headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(b"assay/0.8."));
+    if is_previous && matches!((&*draft.program.name, draft.program.version), ("tidewater", 7..)) {
+        return Err(Cause::Invalid.because("this upload was begun by assay 0.9.0 or later; upgrade assay"));
     }
     Ok(())
 }
