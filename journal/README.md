@@ -148,6 +148,16 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [sites](sites.md) | Charging the copies between notaries only where they cross a link. |
 | [full-link](full-link.md) | Uploads of full-size parts that fill a site's link. |
 | [work-in-time](work-in-time.md) | When mappers begin, and how many read at once, where the notaries' link is scarce. |
+| [where-time-goes](where-time-goes.md) | The first user's job on a real 1 Gbit/s: each phase, what the machines did, and why the last tasks were last. |
+| [grouping](grouping.md), [read-coder](read-coder.md) | Grouping overlapping reads in the client, and coding them against their consensus. |
+| [content-sums](content-sums.md), [unpacked-sizes](unpacked-sizes.md) | Checking that the parts hold what was read, and planning by what a part holds. |
+| [packed-witness](packed-witness.md) | Whole paths on the wire: a notary takes in 40% less, and makes each large shard itself. |
+| [seal-without-witness](seal-without-witness.md) | The argument for a sum-check proof in place of the witness, and what two checks found in it. It is not built. |
+| [split-copies](split-copies.md) | Three workers keep each mapper's input, so a long job sends it once. |
+| [site-queue](site-queue.md) | A full link at the site made every worker throttle itself. |
+| [withheld-outputs](withheld-outputs.md) | Giving up on workers that keep their outputs from the notaries. |
+| [idle-cores](idle-cores.md) | Running a large mapper or reducer on the cores that no other task is using. |
+| [cheaper-trust](cheaper-trust.md) | Where the trusted side's CPU goes once reads are grouped, and why the aim of 0.75 was missed. |
 | [many-notaries](many-notaries.md) | Pings and surveys whose cost follows a notary's share. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
@@ -209,6 +219,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [admitted-faults](runs/admitted-faults.md) | Going through every admitted fault: what the checks found, which fixes broke something, and the planted bugs. |
 | [eighth-release](runs/eighth-release.md) | The worst that was left, the fixes that broke something, the last checks, and what all the fixes cost. |
 | [first-users-link](runs/first-users-link.md) | Mending the losses of 0.8.0, and the first user's wait on 1 Gbit/s, before and after. |
+| [seal-without-witness](runs/seal-without-witness.md) | A prototype of the seal with no witness: 27% less wait, simulated, for a trusted share of about 1. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |

@@ -731,6 +731,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
 | [unfingerprinted-copy-counts-twice](unfingerprinted-copy-counts-twice.md) | Two kinds of copy counted twice in spite of fingerprints |
+| [unfinished-tar-loses-members](unfinished-tar-loses-members.md) | A tar that ended in zeros lost its last members in silence |
 | [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
 | [uninstall-misses-worker](uninstall-misses-worker.md) | `worker uninstall` and `worker set` reported success in a folder that was not the installed worker's |
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |

@@ -29,7 +29,7 @@ impl Fingerprint {
 }
 
 /// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
-/// Only what survives a conversion to BAM and back counts: the first line is cut to [the read's name](name), and the third to a bare `+`.
+/// Only what survives a conversion to BAM and back counts: the first line is cut to the read's name, and the third to a bare `+`.
 #[derive(Default)]
 pub struct Fingerprinter {
     sum: Option<Fingerprint>,

@@ -1,6 +1,6 @@
 //! Grouping reads before they are uploaded.
 //!
-//! A job's result does not depend on the order of its reads. Reads that share their [anchor](record) overlap, so side by side
+//! A job's result does not depend on the order of its reads. Reads that share their anchor overlap, so side by side
 //! they pack into far fewer bytes, and their mapper sends each k-mer once.
 //!
 //! ```text

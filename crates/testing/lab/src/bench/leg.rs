@@ -121,12 +121,14 @@ impl Payload {
         self.shuffle + self.tables + self.result
     }
 
-    /// Call it once, when the job has ended, with the bytes that notaries have stored as its result. Under joint seals the rest of
-    /// what graph tasks wrote is witnesses, and the tables stayed where they were made.
-    pub fn set_apart_witnesses(&mut self, status: &JobStatus, stored: f64) {
+    /// Call it once, when the job has ended, with the notaries' byte counters. Under joint seals, what graph tasks wrote besides the
+    /// result is witnesses, and the tables stayed where they were made. A packed witness holds its shard, which is counted only as result.
+    pub fn set_apart_witnesses(&mut self, status: &JobStatus, operator_bytes: &BTreeMap<String, f64>) {
+        let [stored, restored] =
+            ["result", "restored"].map(|it| operator_bytes.get(it).copied().unwrap_or_default());
         let [tables, shards] = [1, 2].map(|stage| status.stages.get(stage).map_or(0, |it| it.tasks));
         if assay_tidewater::plan::is_sealed_jointly(tables, shards) && stored > 0.0 {
-            self.tables = (self.result - stored).max(0.0);
+            self.tables = (self.result - stored - restored).max(0.0);
             self.result = self.result.min(stored);
         }
     }
@@ -190,7 +192,7 @@ impl Leg<'_> {
             small_job.as_ref().is_none_or(|(_, status)| status.root == small.map(|it| it.root));
         let operator_bytes = operator_bytes(cluster);
         payload.see(&timed.status);
-        payload.set_apart_witnesses(&timed.status, operator_bytes.get("result").copied().unwrap_or_default());
+        payload.set_apart_witnesses(&timed.status, &operator_bytes);
         payload.input = operator_bytes.get("input").copied().unwrap_or_default();
         let uplinks = gauges.mean(|sample| sample.uplinks).unwrap_or_else(|| cluster.uplinks());
         let notary_link = self.spec.notary_link.map_or(f64::INFINITY, bytes_per_second);

@@ -111,7 +111,7 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
 
     let operator_bytes = operator_bytes(&cluster);
     payload.see(&timed.status);
-    payload.set_apart_witnesses(&timed.status, operator_bytes.get("result").copied().unwrap_or_default());
+    payload.set_apart_witnesses(&timed.status, &operator_bytes);
     payload.input = operator_bytes.get("input").copied().unwrap_or_default();
     let uplink = |worker| spec.line(worker).map_or(f64::INFINITY, |line| bytes_per_second(line.up_mbit));
     let uplinks = (0..spec.workers as u64).map(uplink).sum();

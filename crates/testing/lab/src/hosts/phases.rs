@@ -24,7 +24,8 @@ pub fn tables(logs: &GatheredLogs, profile: &JobProfile) -> String {
     );
     let cell =
         |it: Milestones| [it.half_s, it.most_s, it.all_s].map(|it| format!("{:.0}", time(it))).join(", ");
-    for it in &profile.stages {
+    let begun = || profile.stages.iter().filter(|stage| stage.timed > 0);
+    for it in begun() {
         let _ = writeln!(
             text,
             "| {} | {} | {} | {} |",
@@ -37,11 +38,11 @@ pub fn tables(logs: &GatheredLogs, profile: &JobProfile) -> String {
 
     let mut ends =
         vec![(acknowledged, "the acknowledgement".to_owned()), (logs.seconds, "the end".to_owned())];
-    for stage in profile.stages.iter().take(2) {
+    for stage in begun().take(2) {
         ends.push((time(stage.first_output.most_s), format!("90% of {} had an output", stage.name)));
     }
     ends.extend(
-        profile.stages.get(1).map(|it| (time(it.finished.most_s), format!("90% of {} was checked", it.name))),
+        begun().nth(1).map(|it| (time(it.finished.most_s), format!("90% of {} was checked", it.name))),
     );
     ends.sort_by(|a, b| a.0.total_cmp(&b.0));
     text += "\n| Until | s | Notaries in; out, Mbit/s | Their hosts' cores; disk wait | Workers: computing; sending; receiving \
@@ -53,7 +54,8 @@ pub fn tables(logs: &GatheredLogs, profile: &JobProfile) -> String {
     }
 
     text += "\n| Tasks | Runs each | Queueing, s: median, p99 | Fetching | Computing | Checking |\n|---|---|---|---|---|---|\n";
-    for stage in &profile.stages {
+    // Later stages may share a name, and are tiny.
+    for stage in begun().take(3) {
         let tasks = profile.tasks.iter().filter(|task| task.stage == stage.name);
         let (first, last): (Vec<_>, Vec<_>) =
             tasks.partition(|task| task.finished_s <= stage.finished.most_s);

@@ -104,7 +104,7 @@ impl Leg<'_> {
         if is_stopped && !self.setup.is_upload_only {
             payload = self.setup.estimate();
         } else {
-            payload.set_apart_witnesses(&status, counted("result")?);
+            payload.set_apart_witnesses(&status, &operator_bytes);
             payload.input = counted("input")?;
         }
         let link = self.setup.site.map(|site| LinkUse {
