@@ -27,6 +27,8 @@ Only the last was built.
 - The estimate is the highest of the last two seconds. Reports are a third of a second old, and each probe that met a peak would halve a rate.
 - The waits are two bytes after a signal's body, which 0.8.0 takes for padding.
 
+It did not cost the owners anything in `lab bench homes --workers 30 --bases 600M --legs calm`: their packets waited 34 ms at the 95th percentile, against 51 before, and the job took 64 s against 65. That is one run each, on a busy machine.
+
 ## What is left
 - A worker that joins while the site's queue stands leaves it out twice. Until the link has a pause, it lets its own queue grow as long as the site's.
 - Workers of 0.8.0, those without UDP, and those of a grid with under six networks still yield to the site's queue.

@@ -3,7 +3,7 @@
 - **Problem.** On 1 Gbit/s a job lasts longer than most of its volunteers stay. Each mapper's output that left with a PC was made again from the notaries, over the link that the job waits for.
   The input left 1.4 to 1.8 times in a simulated tenth of `tidewater-1g`, and 3.75 times in the real `commons`.
 - **Decision.** Three workers of different accounts hold each mapper's input, its *split*. They copy it from each other, and never from a notary. A lost output is made again on one of them.
-- **Result.** The input leaves 1.02 times in both simulations, with reducers paced too, and 1.12 times in a small real `commons`.
+- **Result.** With reducers paced too, the input leaves 1.02 to 1.10 times in those simulations. Real processes on a busy machine sent it 1.12 times in a small `commons` with plain parts, and **1.27 and 1.68 times with grouped reads, which misses the aim of 1.15.**
 - **Status.** Current. The rules are in [`policy/splits`](../crates/core/scheduler/src/policy/splits.rs).
 
 ## The two candidates
@@ -27,6 +27,16 @@ A split is a third of its output, so it is copied sooner, and is less often lost
 Copies of outputs save computing, and need no change to workers. But the fleet's cores are nearly idle.
 
 **With today's churn the gain in time is small,** 1% at a tenth, since the input was sent again while the outbound link was idle. The gain grows with the churn, or with the job's length.
+
+With all of this entry's rules, and paced reducers:
+
+| Simulated, seed 1 | Seconds before | After | Input sent before | After |
+|---|---|---|---|---|
+| A tenth of `tidewater-1g`, with the assumed bytes | 24,530 | 23,642 | 1.44 | 1.04 |
+| The same with plain parts | 45,977 | 44,242 | 1.77 | 1.10 |
+| `commons` | 413 | 354 | 2.02 | 1.02 |
+| `miniature` | 235 | 234 | 1.16 | 1.01 |
+| `homes`, which makes no copies | 124 | 118 | 1.22 | 1.23 |
 
 ## The design
 | Choice | Why |
@@ -60,7 +70,9 @@ The simulator gave 1.14 for `commons` at the first try. Real processes gave 2.2,
 | Records that a scarce link does not lower, and paced reducers | 190 | 1.73 |
 | The governor leaves the site's queue out | 153 | 1.12 |
 
-**With `--bases 1500M`, 125 workers and grouped reads, the aim of 1.15 is missed.** A build with twins took 219 s and sent the input 2.27 times. One without took 187 s and sent it 1.68 times.
+With grouped reads the same job took 110 s, and sent the input 1.27 times. The excess is 17 MB, as it was with plain parts, but the input is 64 MB and not 156. The figure counts all that notaries send to workers, such as the names of pieces.
+
+With `--bases 1500M`, 125 workers and grouped reads, a build with twins took 219 s and sent the input 2.27 times. One without took 187 s and sent it 1.68 times.
 The machine's 32 cores had a load of 150 to 200, and at one time 118 attempts at mappers were under way, so late mappers' rivals are the likely cause. That was not traced.
 
 ## Outages and attackers
@@ -70,7 +82,7 @@ The simulator's tests of this (`policies/splits.rs`) have 60 workers and 60 mapp
 |---|---|
 | The whole fleet is replaced, one PC every 2 s | under 1.05 |
 | 40% lose power at once. At most 15 transfers are under way, and under two for each split are made. | under 1.15 |
-| 70% leave with their disks, and come back | under 1.35 |
+| 70% leave with their disks, and come back after a minute. That is so short that it passes without copies too. | under 1.35 |
 | Then the other 30% leave for good | under 0.1 more |
 | A tenth withhold their copies, or delete them, and never leave, while all others are replaced | under 1.3 |
 | A new leader takes over, and a holder is lost | nothing more |
@@ -80,7 +92,7 @@ For each TB of FASTQ, in the tenth of `tidewater-1g` with the assumed bytes, who
 
 | | Before | Now |
 |---|---|---|
-| All volunteers send, GB | 380 | 480 |
+| All volunteers send, GB | 380 | 470 |
 | of which input, GB | 33 | 190 |
 | They store of the input, GB | 52 | 160 |
 | The average one of 25,000 sends, MB | 15 | 19 |
@@ -92,6 +104,7 @@ For each TB of FASTQ, in the tenth of `tidewater-1g` with the assumed bytes, who
 - We expected to delete the rule that lost outputs wait their turn. It stays, for splits that have lost every holder, and for workers of 0.8.0.
 
 ## What is left
+- No outage has been run at full size or on real processes, and no grid with workers of 0.8.0 has made copies.
 - An auditor behind a symmetric NAT reads from the notaries. Once all mappers are audited, after a conviction, that is 13% of the input, though it is served last.
 - The leader learns that a worker has evicted a copy only from its own account of that disk, or from the next inventory.
 - Holders that never leave gather copies over a long job, up to their share.

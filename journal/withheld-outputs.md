@@ -23,6 +23,8 @@ Seconds, with seed 1 and one run each.
 | [Paced reducers](paced-reducers.md) | 3,848 | 10,601 | 11,857 |
 | This rule | 3,748 | **4,294** | **4,493** |
 
+With seed 2, which the rule was not written on, the three are 3,882, 4,146 and 4,175 s. It has not been tried against attackers on real processes.
+
 The rule's two halves, giving up and choosing proven senders, were not measured apart. The input is sent 1.35 times under either attack, since a withholder gives nobody its split either.
 On a tenth of `tidewater-1g`, whose long sealing hides most of a repair, the attacks cost 21% and 4% before this rule.
 
