@@ -13,7 +13,7 @@ use assay_protocol::AttemptKind;
 use super::{estimate, seals};
 use crate::{
     params::{FRESH_ATTEMPT_MIN, INFLOW_OVER_LINK},
-    state::{AttemptCost, RunnerState, State, is_ordered_read},
+    state::{AttemptCost, RunnerState, SlotPool, State, is_ordered_read},
 };
 
 /// All that a new attempt would take of its runner.
@@ -43,6 +43,16 @@ pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind,
 /// Whether a notary's link has room for another read. Without a known limit, only its slots bound the reads.
 pub(crate) fn has_room(notary: &RunnerState) -> bool {
     notary.link_limit.is_none_or(|limit| notary.offered_inflow() < limit.saturating_mul(INFLOW_OVER_LINK))
+}
+
+/// Whether a notary has more reads for its link than the others have. Where its own line is why they last so long, it would always seem
+/// to have room, and end up with all that the job waits for.
+pub(crate) fn is_behind(state: &State, job: &Job, notary: &RunnerState) -> bool {
+    let load =
+        |it: &RunnerState, less| f64::from(it.load(SlotPool::Notary).saturating_sub(less)) / it.link_rate();
+    let mut loads: Vec<_> = state.fleet.ranked(job.id, SlotPool::Notary).map(|it| load(it, 0)).collect();
+    loads.sort_by(f64::total_cmp);
+    loads.get(loads.len() / 2).is_some_and(|&median| load(notary, 1) > median)
 }
 
 /// About how many bytes an attempt reads that does not run the kernel.

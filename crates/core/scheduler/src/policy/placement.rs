@@ -277,7 +277,9 @@ impl<'a> PlacementSearch<'a> {
         let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
         let free =
             free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
-        let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner));
+        let free = free.filter(|runner| {
+            self.cost.inflow == 0 || inflow::has_room(runner) && !inflow::is_behind(state, job, runner)
+        });
         let free = free.filter(|runner| !self.is_closed(runner));
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
