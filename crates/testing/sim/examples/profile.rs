@@ -30,7 +30,7 @@ struct Options {
     /// In place of the profile's liars, 2% of the workers each lie once in this stage, of which the mappers' is 0
     #[arg(long)]
     lie_in: Option<u8>,
-    /// Assumes these bytes a base for the first user's job, in place of the measured ones
+    /// Assumes these bytes a base for the first user's job, in place of the measured ones. The first two are of grouped reads
     #[arg(long, num_args = 4, value_names = ["INPUT", "SHUFFLE", "WITNESSES", "SHARDS"])]
     assume_bytes: Option<Vec<f64>>,
     /// The first user has a soil's reads, and not an ocean's
@@ -177,7 +177,7 @@ impl Options {
     fn profile(&self) -> Profile {
         let mut costs = if self.soil { Costs::SOIL } else { Costs::OCEAN };
         if let Some(&[input, shuffle, witness, shard]) = self.assume_bytes.as_deref() {
-            costs = Costs { input, shuffle, witness, shard, ..costs };
+            costs = Costs { if_grouped: Some([input, shuffle]), witness, shard, ..costs };
         }
         let mut profile = match self.name {
             Name::Homes => Profile::homes(),

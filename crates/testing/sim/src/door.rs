@@ -75,14 +75,14 @@ impl Sim {
     pub fn delete(&mut self, job: JobId) {
         let kept = self.ledger().kept_inputs().find(|kept| kept.job == job).map(|kept| kept.input.name);
         for action in [Action::Delete(job)].into_iter().chain(kept.map(Action::DeleteDataset)) {
-            let order = Order {
-                token: Hash([0; 32]),
-                request: Hash::of_value("request", &action),
-                edits_seen: self.ledger().edit_mark(),
-                is_tagged: true,
-                action,
-            };
-            assert_eq!(self.leader.append(Command::Order(order.into())), Outcome::Done);
+            self.order(action);
         }
+    }
+
+    /// Has the ledger carry out an order of the operator's.
+    pub(crate) fn order(&mut self, action: Action) {
+        let (request, edits_seen) = (Hash::of_value("request", &action), self.ledger().edit_mark());
+        let order = Order { token: Hash([0; 32]), request, edits_seen, is_tagged: true, action };
+        assert_eq!(self.leader.append(Command::Order(order.into())), Outcome::Done);
     }
 }

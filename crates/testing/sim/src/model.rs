@@ -111,6 +111,8 @@ impl Default for Timing {
 pub struct JobModel {
     /// The size of the packed input.
     pub input_bytes: u64,
+    /// How much larger it would be if none of its parts were compressed.
+    pub saved_bytes: u64,
     /// How many equal parts the input is cut into.
     pub parts: u32,
     /// In the pipeline's order.
@@ -176,6 +178,11 @@ impl StageModel {
 }
 
 impl JobModel {
+    /// The size of the input if none of its parts were compressed, which plans go by.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.input_bytes + self.saved_bytes
+    }
+
     /// The pipeline that the ledger is given for this job.
     pub fn pipeline(&self) -> Pipeline {
         let stage = |of: &StageModel| Stage {

@@ -21,7 +21,7 @@ use crate::{
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// Nanoseconds of one core for each base of an upload, as measured on `natural` reads: the client's, to inflate, parse and
 /// pack it, and a notary's, to tally and store it.
-const CLIENT_NS_PER_BASE: f64 = 2.0;
+const READING_NS_PER_BASE: f64 = 2.0;
 const NOTARY_NS_PER_BASE: f64 = 5.0;
 /// Fitted to what tidewater's `idle_cores` example measures on four cores (`journal/idle-cores.md`).
 const SERIAL_SHARES: [f64; 2] = [0.25, 0.15];
@@ -327,8 +327,8 @@ impl Profile {
     /// The same fleet with a job of this many bases, as wide as the real planner would make it.
     pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
         let draft = plan::draft(Params::default(), bases as u64, self.fleet(), overrides);
-        let parts = (bases * self.costs.input / draft.part_bytes as f64).ceil() as u32;
-        let part_bytes = (bases * self.costs.input) as u64 / u64::from(parts);
+        let parts = (bases * self.costs.unpacked() / draft.part_bytes as f64).ceil() as u32;
+        let part_bytes = (bases * self.costs.unpacked()) as u64 / u64::from(parts);
         let pipeline = plan::finish(&draft.pipeline, overrides, &vec![part_bytes; parts as usize]);
         let widths = [0, 1, 2].map(|stage| pipeline.stage(stage).tasks);
         Self { job: JobModel { parts, ..job_at(self.costs, bases, widths, SUMMARY_FAN_IN) }, ..self }
@@ -346,16 +346,16 @@ impl Profile {
     /// The sizes of a split and of the whole input that the client names, once it has saved so many parts in so many seconds.
     /// `None` if it does not have the mappers begin yet.
     pub(crate) fn early_sizes(&self, seconds: f64, seconds_left: f64, saved_parts: u32) -> Option<[u64; 2]> {
-        let (input_bytes, [mappers, reducers]) =
-            (self.job.input_bytes, [0, 1].map(|at| self.job.stages[at].tasks));
-        let saved_bytes = input_bytes / u64::from(self.job.parts) * u64::from(saved_parts);
+        let (unpacked_bytes, [mappers, reducers]) =
+            (self.job.unpacked_bytes(), [0, 1].map(|at| self.job.stages[at].tasks));
+        let saved_bytes = unpacked_bytes / u64::from(self.job.parts) * u64::from(saved_parts);
         match self.start {
             Start::AfterUpload => None,
             Start::AsForFiles => {
                 let notaries = self.notaries as f64 * self.notary.up_bytes_per_s();
                 let uplinks = self.workers as f64 * self.worker.up_bytes_per_s();
-                (seconds_left <= plan::head_start_s(input_bytes, notaries, uplinks))
-                    .then_some([input_bytes / u64::from(mappers), input_bytes])
+                (seconds_left <= plan::head_start_s(self.job.input_bytes, notaries, uplinks))
+                    .then_some([unpacked_bytes / u64::from(mappers), unpacked_bytes])
             }
             Start::AsForPipes => {
                 let elapsed =
@@ -405,7 +405,7 @@ impl Profile {
     /// How long the client takes to read the input and send it, and the notaries to take it in at each site that keeps it.
     pub fn upload_seconds(&self) -> f64 {
         let seconds = |ns: f64, cores: u32| self.bases() * ns * 1e-9 / f64::from(cores);
-        let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
+        let reading = seconds(self.costs.client_ns, self.upload_cores)
             .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
         let on_the_wire =
             self.job.input_bytes as f64 * self.times_taken_in() * (1.0 + roofline::SERVER_OVERHEAD);
@@ -421,7 +421,7 @@ impl Profile {
         let (times, part_bytes) = (self.scaled_down as usize, self.job.input_bytes / u64::from(parts));
         let line = (self.notaries * times) as f64 * self.notary.down_bytes_per_s();
         let on_the_wire = self.capped_upload_bytes() / f64::from(parts) * (1.0 + roofline::SERVER_OVERHEAD);
-        let cpu_seconds = self.bases() / f64::from(parts) * CLIENT_NS_PER_BASE * 1e-9;
+        let cpu_seconds = self.bases() / f64::from(parts) * self.costs.client_ns * 1e-9;
         let sender = Sender {
             notaries,
             parts: parts as usize * times,
@@ -472,8 +472,14 @@ impl Profile {
 pub struct Costs {
     /// Bytes of the packed reads.
     pub input: f64,
+    /// How many more those would be if none were grouped.
+    pub saved: f64,
     /// Bytes of the mappers' pieces.
     pub shuffle: f64,
+    /// What `input` and `shuffle` fall to for the reads that a client groups, if that has been measured.
+    pub if_grouped: Option<[f64; 2]>,
+    /// Nanoseconds of the client's cores.
+    pub client_ns: f64,
     /// Bytes of the solid k-mers in the reducers' tables.
     pub solid: f64,
     /// Bytes of the tables' witnesses.
@@ -492,7 +498,10 @@ impl Costs {
     /// Round figures for the tests, which do not follow the kernels as those change.
     const ROUND: Self = Self {
         input: INPUT_BYTES_PER_BASE,
+        saved: 0.0,
         shuffle: 0.67,
+        if_grouped: None,
+        client_ns: READING_NS_PER_BASE,
         solid: 0.04,
         witness: 0.056,
         shard: 0.043,
@@ -504,7 +513,6 @@ impl Costs {
     const SMALL: Self = Self { shuffle: 0.48, solid: 0.032, witness: 0.04, shard: 0.033, ..Self::TERABYTE };
     /// Measured by tidewater's `full_buckets` example for 480 Gbases, on a server's cores.
     const TERABYTE: Self = Self {
-        input: INPUT_BYTES_PER_BASE,
         shuffle: 0.598,
         solid: 0.043,
         witness: 0.081,
@@ -512,10 +520,10 @@ impl Costs {
         run_ns: [9.5, 10.3, 1.6],
         serial_shares: SERIAL_SHARES,
         seal_ns: [3.0, 0.9],
+        ..Self::ROUND
     };
     /// Measured likewise for 9.5 Tbases. A volunteer's core is taken to be half as fast as a notary's.
     pub const FULL_SIZE: Self = Self {
-        input: INPUT_BYTES_PER_BASE,
         shuffle: 0.585,
         solid: 0.045,
         witness: 0.090,
@@ -523,7 +531,12 @@ impl Costs {
         run_ns: [2.0 * 9.5, 2.0 * 12.1, 2.0 * 1.9],
         serial_shares: SERIAL_SHARES,
         seal_ns: [3.2, 1.1],
+        ..Self::ROUND
     };
+
+    fn unpacked(self) -> f64 {
+        self.input + self.saved
+    }
 }
 
 /// The four stages over this many bases, with these widths, at round costs. Each table and shard has a seal of its own.
@@ -594,6 +607,7 @@ fn sealed_separately(
     stages.push(StageModel { extra: Some((Extra::Root, 32)), ..last });
     JobModel {
         input_bytes: bytes(costs.input),
+        saved_bytes: bytes(costs.saved),
         parts: mappers,
         stages,
         audits: AuditPolicy::Weighted,

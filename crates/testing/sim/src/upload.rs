@@ -2,7 +2,7 @@
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Pipeline};
-use assay_ledger::{Command, Extension, Submission, Upload};
+use assay_ledger::{Action, Command, Extension, Submission, Upload};
 use assay_tidewater::plan;
 
 use crate::{JobModel, Sim, data::JobData};
@@ -61,7 +61,7 @@ impl Sim {
     /// model has. The ledger refuses that for some models.
     pub fn save_parts(&mut self, job: JobId, parts: impl IntoIterator<Item = u32>) {
         let model = &self.jobs[&job].model;
-        let sizes = [model.input_bytes / u64::from(model.stages[0].tasks), model.input_bytes];
+        let sizes = [model.unpacked_bytes() / u64::from(model.stages[0].tasks), model.unpacked_bytes()];
         self.extend(job, parts, sizes);
     }
 
@@ -75,11 +75,21 @@ impl Sim {
         let JobData { model, pipeline, .. } = &self.jobs[&job];
         let mut pipeline = Pipeline { parts: 0, ..pipeline.clone() };
         pipeline.stages[0].tasks = plan::mappers_ceiling(pipeline.stages[0].tasks, pipeline.stages[1].tasks);
-        let parts = parts.into_iter().map(|part| self.part_name(job, part)).collect();
+        let parts: Vec<_> = parts.into_iter().map(|part| self.part_name(job, part)).collect();
         let (audits, at) = (model.audits, self.now.as_secs());
+        self.note_unpacked(job, &parts);
         let extension = Extension { upload: job, pipeline, audits, parts, split_bytes, expected_bytes, at };
         self.leader.append(Command::Extend(extension.into()));
         self.learn_splits(job);
+    }
+
+    /// Tells the ledger what notaries have found in these parts, if they are compressed.
+    fn note_unpacked(&mut self, job: JobId, parts: &[PieceRef]) {
+        let model = &self.jobs[&job].model;
+        let each = model.unpacked_bytes() / u64::from(model.parts);
+        if model.saved_bytes > 0 {
+            self.order(Action::NoteUnpacked(job, parts.iter().map(|&part| (part, each)).collect()));
+        }
     }
 
     /// What an early job's mapper writes depends on how many parts the ledger has given it.
@@ -110,6 +120,7 @@ impl Sim {
     pub fn acknowledge(&mut self, job: JobId) {
         let submission = self.submission(job);
         let parts = submission.parts.clone();
+        self.note_unpacked(job, &parts);
         self.leader.append(Command::Submit(submission.into()));
         assert!(self.ledger().job(job).is_some(), "the job was refused");
         let (mut read, mut submitted) = (self.job(job).splits.parts().to_vec(), parts);

@@ -119,6 +119,7 @@ pub fn writing_pipeline(input_bytes: u64, result_bytes: u64) -> JobModel {
         audits: AuditPolicy::Weighted,
         has_user_seals: false,
         hot_share: 0.0,
+        saved_bytes: 0,
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use assay_tidewater::{
     Params,
+    group::Rates,
     plan::{self, Overrides},
 };
 
@@ -14,6 +15,10 @@ use crate::{JobModel, MachineModel, Timing, profile::Liars};
 const PIPE_PART_BYTES: u64 = 128 << 20;
 /// The window over which the scheduler measures rates. A real leader reviews more often: see journal/simulator-speed.md.
 const REVIEW: Duration = Duration::from_millis(12_500);
+/// What grouping takes of the client: a core's time to bin a base, and then to sort and code it, and free disk.
+const BINNING_NS_PER_BASE: f64 = 0.6;
+const CODING_NS_PER_BASE: f64 = 0.9;
+const SCRATCH_BYTES_PER_BASE: f64 = 0.273 / 0.8;
 
 impl Profile {
     /// The target job, behind a link of so many Mbit/s. The first user has [`Costs::OCEAN`] and 1,000.
@@ -23,7 +28,9 @@ impl Profile {
         let notary = MachineModel { down_mbit: each, up_mbit: each, ..like.notary };
         let pace = Pace::Windowed { notaries: like.notaries };
         let timing = Timing { review: REVIEW, ..like.timing };
-        Self { costs, notary, pace, timing, ..like }.planned(bases, Overrides::default())
+        Self { notary, pace, timing, ..like }
+            .with_reads(costs, bases, 4e12)
+            .planned(bases, Overrides::default())
     }
 
     /// Five times the reads on four times the workers. They come through pipes, with no declared size.
@@ -31,12 +38,36 @@ impl Profile {
         let like = Self::tidewater_1g(costs, link_mbit);
         let (bases, liars) = (5.0 * like.bases(), Liars::EachOnce(2000));
         let like = Self { workers: 100_000, liars, upload_cores: 32, start: Start::AsForPipes, ..like };
+        let like = like.with_reads(costs, bases, 20e12);
         let (params, fleet, any) = (Params::default(), like.fleet(), Overrides::default());
-        let parts = vec![PIPE_PART_BYTES; (bases * costs.input / PIPE_PART_BYTES as f64).ceil() as usize];
+        let parts =
+            vec![PIPE_PART_BYTES; (bases * like.costs.unpacked() / PIPE_PART_BYTES as f64).ceil() as usize];
         let tallied = plan::draft_for_pipes(params, fleet, any);
         let pipeline = plan::finish_for_pipes(&tallied, params, fleet, any, &parts);
-        let job = job_at(costs, bases, [0, 1, 2].map(|stage| pipeline.stage(stage).tasks), SUMMARY_FAN_IN);
+        let job =
+            job_at(like.costs, bases, [0, 1, 2].map(|stage| pipeline.stage(stage).tasks), SUMMARY_FAN_IN);
         Self { job: JobModel { parts: parts.len() as u32, ..job }, ..like }
+    }
+
+    /// Its client has so many bases of these reads, and so much scratch space. While it reads and bins them, the real rule keeps the link
+    /// full of plain parts. The rest are grouped. Every simulated part has its share of both.
+    fn with_reads(self, costs: Costs, bases: f64, scratch_bytes: f64) -> Self {
+        let Some([input, shuffle]) = costs.if_grouped else { return Self { costs, ..self } };
+        let one_uplink = self.worker.up_bytes_per_s();
+        let link = self.notaries as f64 * self.notary.down_bytes_per_s();
+        let rates = Rates { link, uplinks: self.workers as f64 * one_uplink, one_uplink };
+        let bases_per_s = f64::from(self.upload_cores) * 1e9 / (costs.client_ns + BINNING_NS_PER_BASE);
+        let grouped = 1.0 - rates.plain_share(bases_per_s * costs.input);
+        assert!(grouped * bases * SCRATCH_BYTES_PER_BASE <= scratch_bytes, "a second window is not modelled");
+        let saved = grouped * (costs.input - input);
+        let costs = Costs {
+            input: costs.input - saved,
+            saved,
+            shuffle: costs.shuffle - grouped * (costs.shuffle - shuffle),
+            client_ns: costs.client_ns + grouped * (BINNING_NS_PER_BASE + CODING_NS_PER_BASE),
+            ..costs
+        };
+        Self { costs, ..self }
     }
 
     /// A tenth of this job, fleet and link, on three notaries. The tasks are as large, and the upload keeps the whole one's pace.
