@@ -239,7 +239,11 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
 /// Then the readers' own links or all the uplinks are full, and one more holder would help nobody.
 pub(crate) fn is_congested(state: &State, job: &Job, stage: u8) -> bool {
     let traffic = state.throughput.stage(job.id, stage);
-    traffic.rate.is_some_and(|rate| rate >= CONGESTED_SHARE * traffic.peak_rate.max(fresh_uplink(state)))
+    // Reports come in bursts, so the best rate of a long job is more than the notaries' links can carry.
+    let fleet = state.throughput.fleet();
+    let is_bounded = seals::is_read(job, stage) && fleet.is_notary_link_scarce();
+    let best_rate = traffic.peak_rate.min(if is_bounded { fleet.notary_rate } else { f64::INFINITY });
+    traffic.rate.is_some_and(|rate| rate >= CONGESTED_SHARE * best_rate.max(fresh_uplink(state)))
 }
 
 /// The seconds for which the job's transfers will go on anyway, even at the best pace that each stage has shown.

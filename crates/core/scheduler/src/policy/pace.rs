@@ -19,8 +19,13 @@ use crate::{
 /// Outputs that are being read do not count, and nor do late attempts, so neither stallers nor slow senders can fill the window.
 pub(crate) fn is_ahead_of_link(state: &State, job: &Job, reducers: u8) -> bool {
     let (counts, soft) = (job.counts(reducers), state.stage(job.id, reducers));
-    let unread = counts.current.saturating_sub(counts.proven + (soft.running - soft.making));
+    let unread = counts.current.saturating_sub(counts.proven + soft.running.saturating_sub(soft.making));
     window(state, job, reducers).is_some_and(|window| soft.making + unread >= window)
+}
+
+/// How many of a stage's first tries wait for a worker, and not for the link. Only those are a sign that no worker is idle.
+pub(crate) fn queued_for_workers(state: &State, job: &Job, stage: u8) -> u32 {
+    if is_ahead_of_link(state, job, stage) { 0 } else { state.stage(job.id, stage).queued }
 }
 
 /// Whether a reducer should be put off again. It began when its input seemed small, as a pipe's does at first.

@@ -12,7 +12,7 @@ use crate::{
         FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
         WORKER_FAILURES_MAX,
     },
-    policy::{estimate, outsized, shuffle},
+    policy::{estimate, outsized, pace, shuffle},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -29,7 +29,7 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
         return silence;
     }
     let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
-    let (stage, soft) = (attempt.task.stage, state.stage(job.id, attempt.task.stage));
+    let stage = attempt.task.stage;
     if is_too_early_for_a_notary(state, job, attempt.task, waited) {
         return None;
     }
@@ -39,13 +39,19 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
         + attempt.ahead_s
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
-    let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
+    let fresh_s = due_s * queue_factor(state, job, stage);
     // The rival of one of the last reducers is a notary's, which wastes the uplinks' bytes but no worker's time.
     let by_notary_s =
         shuffle::last_resort_s(state, job, stage).map_or(f64::INFINITY, |it| it.max(fresh_s / 2.0));
     let waste_s = by_notary_s.min(fresh_s - idle_compute_s(state, job, stage));
     let is_overdue = is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0);
     (is_overdue || holds_up_its_stage(state, job, attempt, waited, due_s)).then_some(waited)
+}
+
+/// How many turns a fresh attempt would take, with those that it has to wait for.
+fn queue_factor(state: &State, job: &Job, stage: u8) -> f64 {
+    1.0 + f64::from(pace::queued_for_workers(state, job, stage))
+        / f64::from(state.stage(job.id, stage).making.max(1))
 }
 
 /// Whether the attempt's whole stage has finished nothing for too long. A queue that stands still is no sign of busy workers: it may be
@@ -83,9 +89,8 @@ fn lateness_by_silence(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     // A rival has to repeat only what this attempt had done.
     let done_s = since.saturating_sub(attempt.started).as_secs_f64();
     // While first tries still wait for a worker, it would have to wait too.
-    let stage = state.stage(job.id, attempt.task.stage);
-    let queue_factor = 1.0 + f64::from(stage.queued) / f64::from(stage.making.max(1));
-    let redo_s = queue_factor * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
+    let redo_s = queue_factor(state, job, attempt.task.stage)
+        * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
     let redo_s = redo_s.min(shuffle::last_resort_s(state, job, attempt.task.stage).unwrap_or(f64::INFINITY));
     has_outlasted(state, job, attempt.task.stage, since, redo_s).then(|| state.now - since)
 }

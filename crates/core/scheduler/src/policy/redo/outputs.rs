@@ -8,8 +8,10 @@ use assay_ledger::Job;
 use super::{has_outlasted, is_worth_redoing, waste_factor};
 use crate::{
     meter::RateSample,
-    params::{CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR},
-    policy::{estimate, needs, outsized, seals, shuffle},
+    params::{
+        CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR, UNBELIEVED_ONE_IN,
+    },
+    policy::{estimate, needs, outsized, pace, seals, shuffle},
     state::{RunnerState, State},
 };
 
@@ -21,7 +23,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
     // In a pass they wait for room instead, which comes only once this output has been read.
     if wanted == 0.0
-        || state.stage(job.id, redone.stage).queued > 0 && !state.jobs[&job.id].has_passes()
+        || pace::queued_for_workers(state, job, redone.stage) > 0 && !state.jobs[&job.id].has_passes()
         || state.throughput.fleet().idle == 0
         || estimate::is_congested(state, job, id.stage)
         || estimate::are_readers_the_cause(state, job, id)
@@ -37,6 +39,10 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let make_s = estimate::quickest_attempt_s(state, job, redone.stage) * size * soft.sharing.jobs;
     let is_slow = |holder: &RunnerState| {
         let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
+        // A joint seal asks only some holders at a time, so it may not have asked one that has little of what it lacks.
+        if backlog.owed_bytes * f64::from(UNBELIEVED_ONE_IN) < lacked_by_seal_bytes(state, job, id) {
+            return false;
+        }
         let task = state.task(job.id, id);
         let is_about_this = |sample: &RateSample| sample.since >= task.held_since.max(task.unasked_at);
         let Some(rate) = backlog.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
@@ -52,6 +58,14 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let holders = state.holders(job, id);
     let best_rate = holders.clone().map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
     holders.filter(|holder| holder.uplink.rate() * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
+}
+
+/// About what the joint seal that reads this member has yet to get.
+fn lacked_by_seal_bytes(state: &State, job: &Job, id: TaskId) -> f64 {
+    let attempts = job.pipeline.joint_sealer(id).into_iter().flat_map(|it| state.attempts_at(job.id, it));
+    let readings = attempts.filter_map(|it| it.reading.as_ref()).filter(|it| it.stage == id.stage);
+    let others = readings.map(|it| it.lacking().skip(1).count()).min().unwrap_or(0);
+    others as f64 * estimate::output_bytes(state, job, id.stage) as f64
 }
 
 /// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must
