@@ -9,7 +9,7 @@
 //! - **The critical path.** Near the end the fleet is idle, and its capacity says nothing. The slowest line must still send
 //!   what it owes, then the tasks that wait for it must run, and their outputs must cross the bottleneck.
 //!
-//! A job in passes is judged by its bottleneck and its pauses so far, and one that waits for its turn by the jobs ahead of it.
+//! Behind a scarce link, a job ends with its slowest notary's reads. A job in passes is judged by its bottleneck and its pauses so far, and one that waits for its turn by the jobs ahead of it.
 //! All allow for the job's last task, and where workers leave, for doing one of the last again.
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
@@ -22,7 +22,7 @@ use std::{collections::VecDeque, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use self::needs::ResourceItem;
-pub(crate) use self::needs::ResourceNeeds;
+pub(crate) use self::needs::{LastReads, ResourceNeeds};
 pub use self::{busy::Busy, needs::Resource};
 
 /// How often a job is measured.
@@ -107,7 +107,18 @@ impl Forecaster {
             let idle_s = (age.as_secs_f64() - busy.seconds(scarcest.resource)).max(0.0);
             (scarcest.left_s + left * idle_s / begun + tail_s).ceil() as u64
         };
-        let eta_s = eta_s(&usages, workload.slowest_line_s, tail_s);
+        let eta_s = working_s(&usages, workload.slowest_line_s).map(|working_s| match workload.last_reads {
+            Some(last) => behind_a_scarce_link_s(
+                &usages,
+                working_s.max(0.75 * workload.tail_s),
+                last,
+                workload.repair_s,
+            ),
+            // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
+            // figure covers some of that task already.
+            None => working_s + 0.75 * tail_s,
+        });
+        let eta_s = eta_s.map(|eta_s| eta_s.ceil() as u64);
         self.latest = Some(Forecast {
             work_done_percent: work_done_percent(&usages),
             eta_s: eta_s.map(|eta_s| workload.passes.zip(scarcest).map_or(eta_s, in_passes)),
@@ -200,7 +211,8 @@ fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
     if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
 }
 
-fn eta_s(usages: &[ResourceUsage], slowest_line_s: f64, tail_s: f64) -> Option<u64> {
+/// The longer of the bottleneck and the critical path. `None` if the job is as good as stalled.
+fn working_s(usages: &[ResourceUsage], slowest_line_s: f64) -> Option<f64> {
     let most = |figure: fn(&ResourceUsage) -> f64| usages.iter().map(figure).fold(0.0, f64::max);
     let of = |resource, figure: fn(&ResourceUsage) -> f64| {
         usages.iter().find(|it| it.resource == resource).map_or(0.0, figure)
@@ -215,10 +227,20 @@ fn eta_s(usages: &[ResourceUsage], slowest_line_s: f64, tail_s: f64) -> Option<u
     let notaries_s =
         both(|it| it.left_s) / both(|it| it.utilization).clamp(recent, 1.0_f64.max(recent)).midpoint(peak);
     let path_s = slowest_line_s + most(|it| it.held_up_s);
-    // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
-    // figure covers some of that task already.
-    let left_s = workers_s.max(notaries_s).max(path_s) + 0.75 * tail_s;
-    (recent >= UTILIZATION_MIN).then(|| left_s.ceil() as u64)
+    (recent >= UTILIZATION_MIN).then(|| workers_s.max(notaries_s).max(path_s))
+}
+
+/// The time left of a job that needs `working_s` by its bytes. The weights were fitted to simulated runs (`journal/eta.md`).
+fn behind_a_scarce_link_s(usages: &[ResourceUsage], working_s: f64, last: LastReads, repair_s: f64) -> f64 {
+    let inbound = usages.iter().find(|it| it.resource == Resource::NotariesInbound);
+    // Headers and lost reads take some of the link for good. Any more that it has lacked was a pause.
+    let reading_s = inbound.map_or(0.0, |it| it.left_s / it.utilization.clamp(0.8, 1.0));
+    // A slow notary is given reads to the last, and has them left when the others are done.
+    let lag_s = 0.75 * (last.slowest_notary_s - last.usual_notary_s);
+    // A repair mostly overlaps with the other reads, or goes to a notary. The wait for a silent worker does neither.
+    let loss_s = if repair_s > 0.0 { last.notice_s + repair_s / 4.0 } else { 0.0 };
+    (working_s.max(reading_s) + lag_s).max(last.slowest_notary_s)
+        + (last.losses_per_s * loss_s).min(1.0) * loss_s
 }
 
 #[cfg(test)]

@@ -37,6 +37,18 @@ pub(crate) struct ResourceItem {
     pub share_held_up: f64,
 }
 
+/// What is left of a job once the notaries' links are no longer full. So many lines feed those that no single output's way counts.
+#[derive(Clone, Copy)]
+pub(crate) struct LastReads {
+    /// How long the slowest notary needs for the reads that it has, and how long the median one does.
+    pub slowest_notary_s: f64,
+    pub usual_notary_s: f64,
+    /// How long it takes to give up a worker that has fallen silent.
+    pub notice_s: f64,
+    /// How often in a second one of the workers falls silent for good that the job is waiting for.
+    pub losses_per_s: f64,
+}
+
 /// One measurement of a job. Every measurement of the same job has the same items, in the same order.
 #[derive(Clone, Default)]
 pub(crate) struct ResourceNeeds {
@@ -51,6 +63,8 @@ pub(crate) struct ResourceNeeds {
     pub repair_s: f64,
     /// How many workers have left the fleet so far.
     pub departures: u64,
+    /// How it will end, if the notaries' links are scarce.
+    pub last_reads: Option<LastReads>,
     /// If it runs in passes: about how many have begun, and how many have not.
     pub passes: Option<[f64; 2]>,
     pub bytes_moved: f64,

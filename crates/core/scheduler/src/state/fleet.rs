@@ -65,6 +65,8 @@ pub(crate) struct FleetState {
     arrivals: u64,
     /// How many workers have left in this term. Home PCs do so all the time, and rented servers never.
     pub departures: u64,
+    /// How many of those fell silent first, and so were waited for.
+    pub silent_departures: u64,
 }
 
 /// The cores of the runners that take work, as far as they are believed.
@@ -275,6 +277,7 @@ impl FleetState {
         let (size, sibling) = (workers.len() as u32, workers.first().copied());
         self.account_sizes.replace(Some(size + 1), Some(size).filter(|&size| size > 0));
         self.departures += 1;
+        self.silent_departures += u64::from(runner.suspect_since.is_some());
         // Another of the account's workers may have its place.
         sibling.into_iter().for_each(|sibling| self.update(sibling, |_| {}));
     }
