@@ -87,7 +87,9 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         let line = Line::of(state, job, stage, worker);
         least_room += room(least, &line);
         workers.push(line);
-        if workers.len() >= PLANNED_AMONG_MIN && least_room >= f64::from(queued) {
+        // Room that lies far down the ranking would have each placement search for it.
+        let has_enough = least_room >= f64::from(queued) || workers.len() >= 3 * queued as usize;
+        if workers.len() >= PLANNED_AMONG_MIN && has_enough {
             break;
         }
     }
