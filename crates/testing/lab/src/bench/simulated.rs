@@ -49,7 +49,7 @@ enum Reads {
 impl FirstUserOptions {
     pub fn run(&self, name: &str, profile: fn(Costs, f64) -> Profile, seed: u64) -> Value {
         let costs = match self.reads {
-            Reads::Natural => Costs::FULL_SIZE,
+            Reads::Natural => Costs::NATURAL,
             Reads::Ocean => Costs::OCEAN,
             Reads::Soil => Costs::SOIL,
         };

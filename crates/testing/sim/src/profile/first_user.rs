@@ -15,9 +15,10 @@ use crate::{JobModel, MachineModel, Timing, profile::Liars};
 const PIPE_PART_BYTES: u64 = 128 << 20;
 /// The window over which the scheduler measures rates. A real leader reviews more often: see journal/simulator-speed.md.
 const REVIEW: Duration = Duration::from_millis(12_500);
-/// What grouping takes of the client: a core's time to bin a base, and then to sort and code it, and free disk.
-const BINNING_NS_PER_BASE: f64 = 0.6;
-const CODING_NS_PER_BASE: f64 = 0.9;
+/// What grouping takes of the client: a core's time to bin a base, and then to sort and code it, and free disk. The times were
+/// measured on a busy machine, and a quiet core takes about half.
+const BINNING_NS_PER_BASE: f64 = 1.2;
+const CODING_NS_PER_BASE: f64 = 1.6;
 const SCRATCH_BYTES_PER_BASE: f64 = 0.273 / 0.8;
 
 impl Profile {
@@ -107,18 +108,36 @@ impl Profile {
 }
 
 impl Costs {
-    /// `ocean` reads. The bytes are measured by tidewater's `full_buckets` example for 9.5 Tbases. The seal's time is assumed.
+    /// `ocean` reads. What notaries fetch and the seal's time are measured by tidewater's `full_buckets` example for 9.5 Tbases. A packed
+    /// witness holds its shard, so `witness` is what it has beyond that one's size. Grouped parts are as in `journal/read-coder.md`. Their
+    /// shuffle has not been measured at this size, and is taken to be no smaller.
     pub const OCEAN: Self = Self {
         input: 0.2594,
         shuffle: 0.594,
+        if_grouped: Some([0.099, 0.594]),
         solid: 0.087,
-        witness: 0.153,
+        witness: 0.140 - 0.087,
         shard: 0.087,
-        seal_ns: [5.0, 1.1],
+        run_ns: [Self::FULL_SIZE.run_ns[0], Self::FULL_SIZE.run_ns[1], 22.0],
+        seal_ns: [8.4, 1.1],
         ..Self::FULL_SIZE
     };
-    /// Likewise for `soil` reads.
-    pub const SOIL: Self = Self { shuffle: 0.596, solid: 0.14, witness: 0.283, shard: 0.14, ..Self::OCEAN };
+    /// Likewise for `soil` reads, with the times of `ocean`.
+    pub const SOIL: Self = Self {
+        if_grouped: Some([0.161, 0.594]),
+        solid: 0.14,
+        witness: 0.253 - 0.14,
+        shard: 0.14,
+        ..Self::OCEAN
+    };
+    /// Likewise for `natural` reads.
+    pub const NATURAL: Self = Self {
+        if_grouped: Some([0.042, 0.594]),
+        solid: 0.045,
+        witness: 0.063 - 0.044,
+        shard: 0.044,
+        ..Self::OCEAN
+    };
     /// The bytes of a real run of `commons`.
     const OCEAN_SMALL: Self =
         Self { input: 0.2594, shuffle: 0.606, solid: 0.073, witness: 0.107, shard: 0.073, ..Self::TERABYTE };

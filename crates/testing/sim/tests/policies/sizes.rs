@@ -133,7 +133,7 @@ fn a_hundred_terabytes_of_no_declared_size_make_mappers_that_fit_the_default_dis
             split_bytes = plan.split_bytes.max(saved_bytes / room);
             (room, saved_bytes) = (room - 1, saved_bytes + split_bytes);
         }
-        let mapper_bytes = split_bytes as f64 * (1.0 + 2.0 * like.costs.shuffle / like.costs.input);
+        let mapper_bytes = split_bytes as f64 * (1.0 + 2.0 * Costs::OCEAN.shuffle / Costs::OCEAN.input);
         assert!(mapper_bytes < like.worker.disk_bytes as f64, "{declared_bases:?}: {mapper_bytes}");
     }
 }
