@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Behaviour, EtaErrors, NodeIndex, Sim, Spread, TimelineRow, WireOverhead,
-    profile::{Liars, Profile, Start, tidewater_job},
+    profile::{Liars, Pace, Profile, Start, tidewater_job},
     roofline::{Demand, Links, Roofline, SERVER_OVERHEAD},
 };
 
@@ -308,7 +308,10 @@ impl<'a> Running<'a> {
             (self.profile.floor_seconds(self.seed) / SAMPLES_PER_FLOOR, (0.0, self.grid.totals().clone()));
         for saved in 0..parts {
             let due = began + Duration::from_secs_f64(saved_at[saved as usize]);
-            while self.grid.now() + self.profile.timing.tick <= due + self.delay_by_timings() {
+            let share = f64::from(saved + 1) / f64::from(parts);
+            while self.grid.now() + self.profile.timing.tick
+                <= (due + self.delay_by_timings()).max(began + self.link_time(share))
+            {
                 self.grid.step();
                 let (now, seconds) = (self.grid.now(), (self.grid.now() - began).as_secs_f64());
                 self.replace_workers(seconds);
@@ -383,6 +386,13 @@ impl<'a> Running<'a> {
         let bare = WireOverhead { overhead: 0.0, dial_bytes: 0, ..WireOverhead::MEASURED };
         self.carried.push((self.grid.now().as_secs_f64(), self.carried_now(1.0)));
         Roofline::of(demand, rates, timing.wire.unwrap_or(bare), &self.carried)
+    }
+
+    /// The least time in which the link carries this share of a windowed upload, beside the spot checks and all else that workers have sent.
+    fn link_time(&self, uploaded: f64) -> Duration {
+        let link = self.profile.notaries as f64 * self.profile.notary.down_bytes_per_s();
+        let is_windowed = matches!(self.profile.pace, Pace::Windowed { .. });
+        Duration::from_secs_f64(if is_windowed { self.carried_now(uploaded).notaries / link } else { 0.0 })
     }
 
     /// How much of the notaries' inbound link the timing of uplinks has taken from the upload.
