@@ -149,8 +149,26 @@ On `computing` only a quarter are. Commit c8078473 judged a stage that has not r
 At 4 TB the time left was put at four to five times the truth for the whole first pass. The notaries' outbound capacity is learned from its best rate, and that pass had been mapped before the forecast began. So the next pass's input was expected at the pace of a few repairs.
 A job in passes now takes that link to be as wide as the inbound one. In three simulated jobs of that kind, the worst errors fell from 7, 47 and 71% of the job to 7, 9 and 17%.
 
+## Behind a scarce link
+
+Such a job's end was misjudged both ways. With heavy churn or a slow notary, minutes of repairs or of one notary's reads followed the last full second of the link.
+At 10 Gbit/s the tail and a whole repair were added, although both overlap with the other reads. We recorded the scheduler's figures in 21 simulated runs, and
+fitted a few weights to them by coordinate search. Where the link is scarce, the time left is now the sum of:
+
+- the bytes left, at no less than 80% of the link, or the earlier figure if that is more;
+- three quarters of how far the slowest notary is behind the median one, each judged by the pace of the reads that it has;
+- the wait for a silent worker and a quarter of a repair, times the chance that one of those under way falls silent meanwhile.
+
+ETATABLE
+
+- **One read whose holder had gone** made its notary seem hours behind, and one ETA was off by twice the job. So it takes three reads, with holders that are heard.
+- **Convicted liars counted as departures,** although nobody waits for them. That doubled a short job's ETA. Only silent ones count.
+- **Further rounds of repairs,** as the logarithm of the expected losses, fitted no better than one round.
+- The same form fitted `homes` and `pilot` worse than the old one, so they keep that.
+
 ## What it cannot see
 
+- **An upload.** There is no ETA until the job is acknowledged. `job submit` says beforehand what the link needs.
 - **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail.
 - **The computing of a user's stage, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
 - **The time before a new leader.** The history is soft state. After a failover there is no ETA for some seconds, and then a noisier one.

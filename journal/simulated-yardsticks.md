@@ -18,6 +18,14 @@ That was the rule of 0.8.0. The model has since followed [the new one](full-link
 The roofline now counts the input once even if the upload comes from within the site, since it must leave over the link before
 any table can come in.
 
+## Grouped reads and packed witnesses
+The profiles have since followed the client and the kernels. The tables below are of the earlier bytes.
+
+- The client's real rule sends plain parts while it bins the rest. Every simulated part has its share of both, where the real plain ones come first. One window holds either job.
+- Grouped parts take what [the coder](read-coder.md) measured on 200 Mbases, and not at full size. Their shuffle is taken to be no smaller, for want of a measurement.
+- The client's times for binning and coding, and those of packed graph tasks and seals, were measured on a busy machine.
+- Spot checks now delay an upload that fills its link. They are 7% of it.
+
 ## Against real processes
 `commons`, calm, seed 1, one run each. The real one shared its cores with other work, which kept them full, so this is a weak check.
 

@@ -38,9 +38,21 @@ Looking at a runner seems to cost mostly the wait for memory, however it is foun
 The two maps are exempt from the rule against `HashMap`, since nothing goes through them. Their seeds are random, because workers
 choose their own keys.
 
+## The full size
+No run of `tidewater-1g` had ended, and none of a tenth of `tidewater-100`. Both now do. These times are of a release build, on a machine at two to four times its cores' load.
+
+| What was wrong | Seen as | Change |
+|---|---|---|
+| All 4,000 reducers ran at once, each with 4,000 pieces | 900 mappers in 5 minutes, and no function that stood out | [Paced reducers](paced-reducers.md): about 300 at once. The run ends, in 8.3 minutes |
+| The fleet's medians move at each review, which changed every idle worker's figures, which had it reviewed again | Over half of the samples during the upload | Such a change has nobody reviewed |
+| Quotas were worked out over the whole fleet, and left room only far down its ranking. Each placement searched for that, and one that failed did so at every step | 45% of the samples in the search | A paced shuffle has no quotas. Others have them worked out among the first 4,096 workers, or three for each task. A task that can wait searches deeply once in a review |
+| Each account that passed one piece through a notary had its caps worked out over every mapper | 8% | That is done only once it is beyond the margin |
+
+With all four it takes 5.9 minutes and 0.7 GB, and a tenth of `tidewater-100` 2.3 minutes. The last three were not timed one by one.
+
+**A wrong guess:** the task that fitted nobody was taken to be too large for the disks, so that the widths had to grow. In the profiles the search was for a quota. With the
+widths as they were, the tenth of `tidewater-100` ends.
+
 ## What is left
-- A full-size `tidewater-1g` is still slow. It has 16 million pieces, and the real fetch plan handles each: 300 mappers' pieces take about
-  two minutes. After 23 minutes it had 3,415 of its 4,151 mappers, in 3 GB. No function stands out there.
+- The full `tidewater-100` has not ended. It has 48 million pieces, which the real fetch plan handles at 15 to 30 microseconds each. We stopped it after 5 minutes of a core and 2.5 GB, in its first hour.
 - `tidewater` keeps the real pace, and was not timed again.
-- While a large upload goes on and workers are replaced, the review seems to visit the whole fleet, although nearly all of it is idle.
-  Each timing moves the fleet's medians, which changes every idle worker's figures, and a worker that has changed is reviewed again.

@@ -1,0 +1,45 @@
+# Reducers that start just in time
+
+- **Problem.** On 1 Gbit/s the notaries need hours for a job's witnesses and shards, and the fleet makes them all in minutes. They waited on PCs
+  that leave, so a quarter were made again. Each loss also counted against its task, and five sent it to a notary.
+- **Decision.** Reducers start as the link takes their outputs. A departure is no failure of a task.
+- **Status.** Current. The code is [`policy/pace`](../crates/core/scheduler/src/policy/pace.rs) and [`policy/retry`](../crates/core/scheduler/src/policy/retry.rs).
+
+All figures are simulated, with liars and churn, unless they say otherwise.
+
+## The rules
+- **The window.** The reducers that run, and those whose seals have not begun, are twice what the link carries in one reducer's lead time. That time is
+  the median from a start to an output, so the window opens by itself when mappers are slow to be made again. Late attempts and outputs that are being
+  read do not count, so neither stallers nor slow senders can fill it.
+- **It applies** only if the link needs twice as long for the outputs as a holder needs to send its share of the shuffle. `homes` is never paced.
+- **A pipe seems short at first,** and then all its reducers start. Those beyond twice the window are ended while the upload lasts.
+- **A paced queue is no sign of a busy fleet.** Rivals and copies are ordered as on an idle one. Such a shuffle has no quotas, and lowers no line's record.
+- **Failures are forgotten** when an output is lost that had served for three times an attempt and a lease, and was never slow. A reducer that
+  still lacks an output which nobody holds does not count at all. So a task that crashes its workers, or whose holders hang up at once, still ends on a notary.
+- **Lines are timed** only until they could fill the link 16 times. Timing all 25,000, and each newcomer, took 460 s of a full-size upload.
+- **A notary with more reads than the median one gets no more.** A read counts for less as it ages, so that stallers block nobody. A slow notary's all
+  age, and it ended up with 73 where the others had 12.
+
+## What each change gains
+ABLATION
+
+## What failed, and wrong guesses
+- **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
+  as fast as they go. `miniature` with 30 fleets an hour took 746 s, against 403 before and 268 with the copies. The two landed together.
+- **The lead time from when the last 31 finishers had started** includes the time in which those 31 finished. It grew with the window, which
+  then held 294 of 400 reducers. Each attempt's own time does not.
+- **Readers' measurements of uplinks.** A paced holder is asked for little, and its record fell to the least that is believed, a fortieth of its line. That
+  inflated this window, the [mappers'](work-in-time.md), and the number of seals at once. We had thought of the records as the lines' rates.
+- **Counting an untimed line as twice the fastest third** left the link 83% full, once few lines were timed. As one of that third, it is at 93%, which is all that headers leave.
+- **We expected the last reducers of a long job to be ordinary.** They took up to 13,000 s too long. A joint seal asks 32 holders at a time, so the holder of one member
+  seemed to send nothing. Its member was copied to yet another worker, and the seal begun again, every 25 s, which scattered the members further. The guard
+  against that was off, because bursts of reports had put the link's best rate at three times its capacity. Now that rate is bounded, and a holder
+  of under a sixteenth of what a seal lacks is not judged. With one fleet an hour, the tenth went from 27,000 s to 23,416 (seed 1, with the idle-fleet rule too).
+- **Twice the reducers for 100 TB gain little.** At 10 Gbit/s a tenth ends 9,002 s after its upload with 768 reducers, and 9,249 s with 384 (seed 1). They would
+  double the 48 million pieces, which the ledger's bound of 64 million does not allow. So the planner's widths are as they were. No notary's memory was measured with 8,000.
+
+## What is left
+- A notary still runs each reducer whose seal a liar has broken. That is nearly all of the notaries' share of the work.
+- A slow notary's last reads still end the job late, unless it [withdraws](slow-notaries.md), which the simulator does not model.
+- With no quotas, a fast worker may hold ten mappers' outputs while most hold none. What that gives an attacker with fast lines was not measured.
+- The first reducers of a pipe fetch for some minutes in vain.
