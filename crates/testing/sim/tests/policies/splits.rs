@@ -76,16 +76,18 @@ fn pcs_that_are_back_from_a_night_are_holders_again() {
     let (sleepers, others): (Vec<_>, Vec<_>) = grid.workers().into_iter().partition(|it| it % 10 < 7);
     sleepers.iter().for_each(|&it| grid.power_off(it, false));
     grid.run_for(MINUTE);
+    let before_morning = copies(&grid, job).len();
     sleepers.iter().for_each(|&it| grid.restart(it));
     grid.run_for(MINUTE / 4);
-    let (sent, copied) = (input_sent_times(&grid, job), copies(&grid, job).len());
+    let sent = input_sent_times(&grid, job);
     assert!(sent < 1.35, "{sent}");
 
-    // Only those who slept have the input now, and nothing has been copied to them since.
-    assert!(copies(&grid, job).iter().rev().take(10).all(|it| !sleepers.contains(&it.who)), "{copied}");
+    // Only those who slept have the input now. A split that was copied to one of them since counts as sent again.
+    let copied = copies(&grid, job)[before_morning..].iter().filter(|it| sleepers.contains(&it.who)).count();
     others.iter().for_each(|&it| grid.kill(it, true));
     finish(&mut grid, job);
-    assert!(input_sent_times(&grid, job) < sent + 0.1, "{sent}, and then {}", input_sent_times(&grid, job));
+    let in_all = input_sent_times(&grid, job) + copied as f64 / f64::from(MAPPERS);
+    assert!(in_all < sent + 0.1, "{sent}, and then {in_all}");
 }
 
 #[test]
