@@ -76,6 +76,8 @@ struct ResourceUsage {
     peak_utilization: f64,
     /// Its capacity, as a share of the likely one. A link that has hardly been used has shown only a little of its own.
     share_shown: f64,
+    /// What the scheduler takes its capacity to be, as a share of the one here, which one burst of reports may have raised.
+    share_rated: f64,
 }
 
 impl Forecaster {
@@ -192,6 +194,7 @@ impl Forecaster {
             held_up_s: items.iter().map(|it| it.size * it.share_held_up).sum::<f64>() / capacity,
             utilization: rate / capacity,
             peak_utilization: *peak_rate / capacity,
+            share_rated: rated / capacity,
             share_shown: capacity / capacity.max(workload.likely_capacity(resource)),
         })
     }
@@ -234,7 +237,8 @@ fn working_s(usages: &[ResourceUsage], slowest_line_s: f64) -> Option<f64> {
 fn behind_a_scarce_link_s(usages: &[ResourceUsage], working_s: f64, last: LastReads, repair_s: f64) -> f64 {
     let inbound = usages.iter().find(|it| it.resource == Resource::NotariesInbound);
     // Headers and lost reads take some of the link for good. Any more that it has lacked was a pause.
-    let reading_s = inbound.map_or(0.0, |it| it.left_s / it.utilization.clamp(0.8, 1.0));
+    let reading_s =
+        inbound.map_or(0.0, |it| it.left_s / it.utilization.max(0.8 * it.share_rated).max(UTILIZATION_MIN));
     // A slow notary is given reads to the last, and has them left when the others are done.
     let lag_s = 0.75 * (last.slowest_notary_s - last.usual_notary_s);
     // A repair mostly overlaps with the other reads, or goes to a notary. The wait for a silent worker does neither.
