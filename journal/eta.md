@@ -159,8 +159,6 @@ fitted a few weights to them by coordinate search. Where the link is scarce, the
 - three quarters of how far the slowest notary is behind the median one, each judged by the pace of the reads that it has;
 - the wait for a silent worker and a quarter of a repair, times the chance that one of those under way falls silent meanwhile.
 
-ETATABLE
-
 - **One read whose holder had gone** made its notary seem hours behind, and one ETA was off by twice the job. So it takes three reads, with holders that are heard.
 - **Convicted liars counted as departures,** although nobody waits for them. That doubled a short job's ETA. Only silent ones count.
 - **Further rounds of repairs,** as the logarithm of the expected losses, fitted no better than one round.

@@ -21,7 +21,27 @@ All figures are simulated, with liars and churn, unless they say otherwise.
   age, and it ended up with 73 where the others had 12.
 
 ## What each change gains
-ABLATION
+A tenth of `tidewater-1g` with half of the fleet replaced each hour, grouped parts, packed witnesses and copies of the input. Its shuffle is assumed at 0.33 bytes a base. One run each, of seed 102,
+which nothing was tuned on. Seeds differ by about 2%, so **the times are weak evidence.** The roofline is 20,100 s.
+
+| Left out | Seconds | Outputs made again, of 41,656 | Notaries' share of the work |
+|---|---|---|---|
+| Nothing | 22,215 | 3,601 | 0.14% |
+| The window | 22,664 | 35,416 | 0.31% |
+| Forgetting failures | 22,315 | 3,078 | 0.52% |
+| Keeping the lines' records | 22,512 | 8,349 | 1.59% |
+| That a seal which has all its bytes takes none of the link | 22,516 | 4,417 | 0.14% |
+| Having no quotas | 21,746 | 5,089 | 0.14% |
+
+So the window saves the volunteers nine tenths of what they made again, and the job little time. Dropping the quotas gains no time, and may cost some. It was done for [the leader's sake](simulator-speed.md#the-full-size).
+
+On seed 1, which was tuned on, limiting a slow notary's reads took `miniature` with one of three at a tenth of its link from 469 s to 356, and the tenth of `tidewater-1g` from 53,016 s to 35,135.
+The second pair also differs by the copies of the input.
+
+| With the measured bytes, and a tenth of the fleet replaced each hour | Hours | Over the roofline | Notaries' share |
+|---|---|---|---|
+| A tenth of `tidewater-1g`, seed 101 | 6.4 | 1.14 | 0.93% |
+| A tenth of `tidewater-100`, seed 101, before spot checks delayed the upload | 32.1 | 1.17 | 0.00% |
 
 ## What failed, and wrong guesses
 - **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
@@ -42,4 +62,5 @@ ABLATION
 - A notary still runs each reducer whose seal a liar has broken. That is nearly all of the notaries' share of the work.
 - A slow notary's last reads still end the job late, unless it [withdraws](slow-notaries.md), which the simulator does not model.
 - With no quotas, a fast worker may hold ten mappers' outputs while most hold none. What that gives an attacker with fast lines was not measured.
+- A stage's size is its median output's. Real graph tasks' outputs are skewed, which the simulated ones are not, so the real window will be wider than meant.
 - The first reducers of a pipe fetch for some minutes in vain.
