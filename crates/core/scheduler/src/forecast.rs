@@ -109,18 +109,16 @@ impl Forecaster {
             let idle_s = (age.as_secs_f64() - busy.seconds(scarcest.resource)).max(0.0);
             (scarcest.left_s + left * idle_s / begun + tail_s).ceil() as u64
         };
+        // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
+        // figure covers some of that task already.
+        let last_task_s = 0.75 * tail_s;
         let eta_s = working_s(&usages, workload.slowest_line_s).map(|working_s| match workload.last_reads {
-            Some(last) => behind_a_scarce_link_s(
-                &usages,
-                working_s.max(0.75 * workload.tail_s),
-                last,
-                workload.repair_s,
-            ),
-            // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
-            // figure covers some of that task already.
-            None => working_s + 0.75 * tail_s,
+            Some(last) => {
+                behind_a_scarce_link_s(&usages, working_s, last, workload.repair_s).max(last_task_s)
+            }
+            None => working_s + last_task_s,
         });
-        let eta_s = eta_s.map(|eta_s| eta_s.ceil() as u64);
+        let eta_s = eta_s.map(|eta_s| eta_s.ceil().max(1.0) as u64);
         self.latest = Some(Forecast {
             work_done_percent: work_done_percent(&usages),
             eta_s: eta_s.map(|eta_s| workload.passes.zip(scarcest).map_or(eta_s, in_passes)),
