@@ -159,6 +159,20 @@ fitted a few weights to them by coordinate search. Where the link is scarce, the
 - three quarters of how far the slowest notary is behind the median one, each judged by the pace of the reads that it has;
 - the wait for a silent worker and a quarter of a repair, times the chance that one of those under way falls silent meanwhile.
 
+The table has the shares of ETAs within a quarter, simulated. *Before* is of the seeds that were fitted to, and *after* of others. The scheduler changed in between too.
+
+| | Before | After |
+|---|---|---|
+| A tenth of `tidewater-1g`; with a soil's reads | 96%; 63% | 85%; 98% |
+| `commons` | 57, 16% | 90, 88, 86% |
+| `miniature` with 30 fleets an hour | 4, 4% | 76, 76, **5%** |
+| `miniature` with one notary of three at a tenth of its link | 1% | 60, 43, 59% |
+| The tenth of `tidewater-1g` with such a notary | 1% | 34% |
+
+So the aim of 80% is **missed with a slow notary and with the heaviest churn.** The run with 5% ended in over a minute of repairs. The last of each three, and the tenths, also have the bound below.
+
+- **No ETA is less than the last task and its repair.** Without that bound, a short job on an idle fleet was far too low in its last seconds.
+- **The link's capacity was its best burst,** which put a tenth of `tidewater-100` at 2%. Going by the stated rate, the same seed has 98%.
 - **One read whose holder had gone** made its notary seem hours behind, and one ETA was off by twice the job. So it takes three reads, with holders that are heard.
 - **Convicted liars counted as departures,** although nobody waits for them. That doubled a short job's ETA. Only silent ones count.
 - **Further rounds of repairs,** as the logarithm of the expected losses, fitted no better than one round.

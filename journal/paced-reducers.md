@@ -40,8 +40,20 @@ The second pair also differs by the copies of the input.
 
 | With the measured bytes, and a tenth of the fleet replaced each hour | Hours | Over the roofline | Notaries' share |
 |---|---|---|---|
-| A tenth of `tidewater-1g`, seed 101 | 6.4 | 1.14 | 0.93% |
-| A tenth of `tidewater-100`, seed 101, before spot checks delayed the upload | 32.1 | 1.17 | 0.00% |
+| A tenth of `tidewater-1g`, seeds 41 and 101 | 6.3, 6.4 | 1.11, 1.14 | 0.40, 0.93% |
+| The same with a soil's reads, seed 41 | 10.1 | 1.07 | 0.18% |
+| A tenth of `tidewater-100`, seed 101 | 33.0 | 1.20 | 0.01% |
+| The same at 10 Gbit/s | 5.0 | 1.41 | 1.05% |
+
+The last misses its aim of 4.7 hours. The link idles for 2,700 s of its upload, because the client's window holds only about 26 of a pipe's largest parts. With parts half as large it hardly idles.
+The full `tidewater-1g` took 6.75 hours, or 1.16 rooflines, on seed 1 and with assumed bytes: 0.11 a base of input, 0.33 of shuffle and 0.152 to check.
+
+`homes` takes 114 s, against 112 before this and the day's other changes. Those are means of seeds 41 to 50, which range from 103 to 127.
+
+## On real processes
+`assay lab bench commons --legs hostile --bases 250M --workers 20 --site-link 2 --notaries 3 --churn 10 --seed 41`, once, on cores that other work kept full, and before the rules for slow
+notaries and busy seals. It took 477 s and had the right root. The window held back 12 of the 80 reducers until half of the tables were proven, and notaries did 0.9% of the work.
+**That window was about twice as wide as it should be.** Until a table exists, the bytes to check are guessed at a quarter of the shuffle, and a grouped shuffle is small.
 
 ## What failed, and wrong guesses
 - **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
@@ -63,4 +75,5 @@ The second pair also differs by the copies of the input.
 - A slow notary's last reads still end the job late, unless it [withdraws](slow-notaries.md), which the simulator does not model.
 - With no quotas, a fast worker may hold ten mappers' outputs while most hold none. What that gives an attacker with fast lines was not measured.
 - A stage's size is its median output's. Real graph tasks' outputs are skewed, which the simulated ones are not, so the real window will be wider than meant.
+- The link still idles for some minutes after the upload and at the end. `tidewater-4x` was not run again.
 - The first reducers of a pipe fetch for some minutes in vain.
