@@ -17,6 +17,7 @@ Each job now keeps a meter for each holder (`Debt`). The rate of the whole uplin
 The other side of the comparison has to take turns too. While a job sends its last `u` bytes, another that has `v` unsent gets to send `min(u, v)`, as in processor sharing.
 The sum of those is all that is sent meanwhile (`Turns`). Over `u`, it says how much slower a copy would be. Over all jobs' bytes, it says how much of the fleet's backlog
 this job has to sit through. Both are exactly 1 for a job alone, and a tiny job hardly moves a large one's.
+Bytes that lie with a stalled holder [take no turns](bugs/stuck-jobs-lengthen-each-others-wait.md).
 
 ## Figures
 All **simulated**, with no attackers: the job of `Profile::ten_minutes` (892 tasks, 100 workers), and a second that starts later. Each cell has seeds 1 and 2.

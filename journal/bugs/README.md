@@ -685,6 +685,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |
 | [stuck-job-starves-others](stuck-job-starves-others.md) | A job that waited for one part of its input kept every other job from its reducers |
+| [stuck-jobs-lengthen-each-others-wait](stuck-jobs-lengthen-each-others-wait.md) | A worker that withheld outputs was waited for longer with each job that it held up |
 | [stuck-jobs-wait-in-silence](stuck-jobs-wait-in-silence.md) | A job waited behind its submitter's 256 stuck jobs, and its status did not say so |
 | [superseded-updates-stay](superseded-updates-stay.md) | Under an installed 0.3.0, superseded updates stayed on a volunteer's disk |
 | [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |

@@ -123,3 +123,47 @@ fn a_cancelled_job_passes_its_place_on_even_if_the_next_is_cancelled_with_it() {
     assert_eq!([second_to_last, last].map(|job| active(&grid).contains(&job)), [true, false]);
     assert_eq!([second_to_last, last].map(|job| to_wait_for(&grid, job)), [0, 1]);
 }
+
+/// A notary whose link the workers could swamp.
+const SCARCE: MachineModel = MachineModel { up_mbit: 4.0, down_mbit: 4.0, ..MachineModel::NOTARY };
+
+/// Submits jobs at once to six workers, of which half behave as given. Returns when each job ended, in order, and how many tasks were redone.
+fn burst(seed: u64, jobs: usize, bases: f64, notary: MachineModel, half: Behaviour) -> (Vec<Duration>, u64) {
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..2).for_each(|_| _ = grid.add_notary(notary));
+    for behaviour in [half, Behaviour::Honest].repeat(3) {
+        grid.add_worker(MachineModel::HOME, behaviour);
+    }
+    grid.step();
+    let model = tidewater_job(bases, 1, 1, 1).with_audit_rate(0.0);
+    let jobs: Vec<_> = (0..jobs).map(|_| grid.submit_as("batch", model.clone())).collect();
+    let ended = |grid: &Sim| jobs.iter().filter(|&&job| grid.is_right(job)).count();
+    let times = (1..=jobs.len()).map(|count| {
+        assert!(grid.run_until(HOUR, |grid| ended(grid) >= count));
+        grid.now()
+    });
+    (times.collect(), jobs.iter().map(|&job| grid.job(job).progress.regenerated).sum())
+}
+
+/// See `journal/bugs/stuck-jobs-lengthen-each-others-wait.md`.
+#[test]
+fn a_withholder_is_waited_for_no_longer_because_it_holds_up_many_jobs() {
+    for notary in [MachineModel::NOTARY, SCARCE] {
+        for half in [Behaviour::Withholds, Behaviour::SendsSlowly(100.0)] {
+            let [few, many] = [4, 40].map(|jobs| {
+                (1..=3).map(|seed| burst(seed, jobs, 1e4, notary, half).0[jobs / 2]).sum::<Duration>() / 3
+            });
+            assert!(
+                many < few * 3 / 2,
+                "{half:?}: the median took {many:?} among 40 jobs, and {few:?} among 4"
+            );
+        }
+    }
+}
+
+#[test]
+fn jobs_that_take_turns_on_full_links_have_nothing_made_again() {
+    for notary in [MachineModel::NOTARY, SCARCE] {
+        assert_eq!(burst(1, 40, 1e7, notary, Behaviour::Honest).1, 0);
+    }
+}

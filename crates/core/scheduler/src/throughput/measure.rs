@@ -17,8 +17,8 @@ use assay_protocol::AttemptKind;
 use super::{FleetUplinks, JobTraffic, UplinkEstimate, UplinkSharing};
 use crate::{
     params::{
-        MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
-        TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
+        MEASUREMENT_LIFETIME, MINOR_HOLDER_FACTOR, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX,
+        TIMED_RATE_SMOOTHING, TIMING_TOLERANCE, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
     policy::{estimate, outsized, pace},
     state::{RunnerState, SlotPool, State},
@@ -66,19 +66,36 @@ pub(crate) fn run(state: &mut State, ledger: &Ledger, reviewed: &mut BTreeSet<No
         state.fleet.set_uplink(worker, uplink);
     }
     state.throughput.fleet = summarize_uplinks(state, reviewed);
-    share_uplinks_among_jobs(state);
+    share_uplinks_among_jobs(state, sums.len());
     outputs
 }
 
-fn share_uplinks_among_jobs(state: &mut State) {
-    let unsent = |job: &JobTraffic| job.stages.iter().map(|stage| stage.unsent_bytes).sum();
+/// Finds how much the jobs slow each other. `senders` workers have bytes to send.
+///
+/// A holder that sends next to nothing for any job is not serving them in turns, so what it owes one job delays no other. Otherwise
+/// a withholder would be waited for longer with each job that it held up.
+fn share_uplinks_among_jobs(state: &mut State, senders: usize) {
+    // An honest holder may get no more than its share of the notaries' links.
+    let fleet = state.throughput.fleet();
+    let least = fleet.fresh_rate.min(fleet.notary_rate / senders.max(1) as f64) / MINOR_HOLDER_FACTOR;
+    let is_stalled = |worker| {
+        state.fleet.get(worker).and_then(|it| it.uplink.backlogged_rate).is_some_and(|it| it < least)
+    };
+    let unsent = |job: &JobTraffic| job.stages.iter().map(|stage| stage.unsent_bytes).sum::<f64>();
+    let competing = |job: &JobTraffic| {
+        let bytes = || job.backlogs.iter().map(|(&worker, backlog)| (worker, backlog.unsent_bytes));
+        let stalled: f64 = bytes().filter(|it| is_stalled(it.0)).map(|it| it.1).sum();
+        unsent(job) * (1.0 - stalled / bytes().map(|it| it.1).sum::<f64>().max(1.0))
+    };
     let all: Vec<f64> = state.throughput.jobs.values().map(unsent).collect();
-    state
-        .throughput
-        .jobs
-        .values_mut()
-        .zip(&all)
-        .for_each(|(job, &own)| job.sharing = UplinkSharing::among(own, &all));
+    let mut competing: Vec<f64> = state.throughput.jobs.values().map(competing).collect();
+    for (index, (job, &own)) in state.throughput.jobs.values_mut().zip(&all).enumerate() {
+        // All of its own bytes must be sent, by their holders or from copies.
+        let for_others = std::mem::replace(&mut competing[index], own);
+        let jobs = UplinkSharing::among(own, &competing).jobs;
+        job.sharing = UplinkSharing { jobs, ..UplinkSharing::among(own, &all) };
+        competing[index] = for_others;
+    }
 }
 
 fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, HolderBytes>) -> usize {
@@ -185,6 +202,7 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
     let (mut uplink, fleet) =
         (UplinkEstimate { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.throughput.fleet());
     if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
+        uplink.backlogged_rate = sample.is_backlogged.then_some(sample.bytes_per_second);
         // A record is lowered only by outputs that the worker alone holds. The bytes of a shared output are
         // attributed by the records themselves, so they would only confirm an error.
         if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
@@ -197,6 +215,7 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
             uplink.record = Some((record + weight * (sampled - record), state.now));
         }
     }
+    uplink.backlogged_rate = uplink.backlogged_rate.filter(|_| owed > 0.0);
     uplink.rate = match uplink.record {
         Some((rate, measured)) if state.now < measured + MEASUREMENT_LIFETIME => rate.max(1.0),
         Some((rate, _)) => rate.max(uplink.timed_rate().unwrap_or(fleet.typical_rate / 2.0)),

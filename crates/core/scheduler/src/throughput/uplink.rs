@@ -29,6 +29,8 @@ pub(crate) struct UplinkEstimate {
     /// Its share of a stage is reckoned at no more than this rate.
     pub(super) rate_max: f64,
     pub(super) meter: RateMeter,
+    /// What it sent for all jobs in the latest window, if it had a backlog all through that, and still has one.
+    pub(super) backlogged_rate: Option<f64>,
     /// The bytes that running attempts say they wait for.
     pub(super) claimed_bytes: f64,
     /// All that it has yet to send of what it holds, to readers that have not started too.
