@@ -154,6 +154,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [packed-witness](packed-witness.md) | Whole paths on the wire: a notary takes in 40% less, and makes each large shard itself. |
 | [seal-without-witness](seal-without-witness.md) | The argument for a sum-check proof in place of the witness, and what two checks found in it. It is not built. |
 | [split-copies](split-copies.md) | Three workers keep each mapper's input, so a long job sends it once. |
+| [paced-reducers](paced-reducers.md) | Reducers start as the notaries' link can take their outputs, and a departure is no failure. |
 | [site-queue](site-queue.md) | A full link at the site made every worker throttle itself. |
 | [withheld-outputs](withheld-outputs.md) | Giving up on workers that keep their outputs from the notaries. |
 | [idle-cores](idle-cores.md) | Running a large mapper or reducer on the cores that no other task is using. |

@@ -14,7 +14,7 @@ A pipeline's lines or fixed records are hashed as one stream, since their order 
 |---|---|
 | A sum of the reads' hashes | A hash of the unpacked stream cannot be divided among threads or notaries. XOR cancels a read that occurs twice. |
 | Names, bases and qualities | Bases alone take two amplicon samples for one. Without qualities, equal fingerprints would not mean equal counts under `--min-quality`, which a key needs if it is to go by them. So a FASTA made from a FASTQ is not noticed. |
-| A read's name, and not its whole header; and the sum of two neighbouring files as one more mark | We first hashed the whole line. An independent check showed that a BAM then counted twice beside nearly any real FASTQ, since BAM drops comments, and holds both mates. A header with a comment now costs one copy of the read. |
+| A read's name, and not its whole header; and the sum of two neighbouring files as one more mark | We first hashed the whole line. An independent check showed that a BAM then counted twice beside nearly any real FASTQ, since BAM drops comments, and holds both mates. A header with a comment now costs one copy of the read. Cutting FASTA's headers too refused two isolates with one sequence, so those stay whole. |
 | XXH3, in one call for a read that is whole in the buffer | Nobody gains by a collision, since a submitter may repeat reads at will. No other hash was timed. |
 | A third variant of the stored `Option` of a checksum | A table beside the ledger's lists would need its own commands, and its own deletion for jobs, datasets and sources. This way old summaries keep their bytes, and the schema test had to learn that. |
 | Receipt format 4, only for counts with `--min-count 1` | Only a sum needs fingerprints, and release 0.8.0 cannot check a receipt that has them. |

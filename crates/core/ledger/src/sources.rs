@@ -103,7 +103,7 @@ impl Upload {
         uploaded.sort();
         submitted.sort();
         if uploaded != submitted {
-            return Err(Refusal::InvalidJob("its parts are not exactly those of its sources".into()));
+            return Err(Refusal::InvalidJob("its parts are not exactly those of its sources. If a source was added again meanwhile, close the job again".into()));
         }
         Ok(())
     }

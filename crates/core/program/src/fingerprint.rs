@@ -29,7 +29,7 @@ impl Fingerprint {
 }
 
 /// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
-/// Only what survives a conversion to BAM and back counts: the first line is cut to the read's name, and the third to a bare `+`.
+/// Of FASTQ, only what survives a conversion to BAM and back counts: the first line is cut to the read's name, and the third to a bare `+`.
 #[derive(Default)]
 pub struct Fingerprinter {
     sum: Option<Fingerprint>,
@@ -44,10 +44,14 @@ pub struct Fingerprinter {
 /// BAM allows 254.
 const NAME_BYTES_MAX: usize = 1024;
 
-/// A header line without its comment, and without the `/1` or `/2` of a mate.
+/// A header line of FASTQ without its comment, and without the `/1` or `/2` of a mate. In FASTA the comment may be all that tells two
+/// samples apart.
 #[inline(always)]
 fn name(header: &[u8]) -> &[u8] {
     let header = &header[..header.len().min(NAME_BYTES_MAX)];
+    if header.starts_with(b">") {
+        return header;
+    }
     match &header[..memchr2(b' ', b'\t', header).unwrap_or(header.len())] {
         [name @ .., b'/', b'1' | b'2'] | name => name,
     }

@@ -65,25 +65,22 @@ fn a_name_after_the_plus_changes_no_fingerprint() {
 }
 
 #[test]
-fn comments_and_the_marks_of_mates_change_no_fingerprint() {
-    for record in ["@NAME\nBASES\n+\nBASES\n", ">NAME\nBASES\n"] {
-        let file = |after: &str| {
-            reads(|name, bases| record.replace("NAME", &format!("{name}{after}")).replace("BASES", &bases))
-                .concat()
-        };
-        for after in [" 1:N:0:ACGT", "/1", "/2\tRG:Z:a", &" long".repeat(300)] {
-            for same in [file(after), file(after).replace('\n', "\r\n")] {
-                assert_eq!(read(same).fingerprints, read(file("")).fingerprints, "{after}");
-            }
+fn comments_and_the_marks_of_mates_change_no_fingerprint_of_fastq() {
+    let file = |after: &str| reads(|name, bases| format!("@{name}{after}\n{bases}\n+\n{bases}\n")).concat();
+    for after in [" 1:N:0:ACGT", "/1", "/2\tRG:Z:a", &" long".repeat(300)] {
+        for same in [file(after), file(after).replace('\n', "\r\n")] {
+            assert_eq!(read(same).fingerprints, read(file("")).fingerprints, "{after}");
         }
-        assert_ne!(read(file("/3")).fingerprints, read(file("")).fingerprints);
     }
+    assert_ne!(read(file("/3")).fingerprints, read(file("")).fingerprints);
+    assert_ne!(read(">virus isolate A\nACGT\n").fingerprints, read(">virus isolate B\nACGT\n").fingerprints);
 }
 
 #[test]
 fn a_file_that_has_both_mates_repeats_their_two_files() {
     let [first, second, both, other] =
-        [">a 1\nAC\n", ">a 2\nGT\n", ">a/1\nAC\n>a/2\nGT\n", ">b\nAC\n"].map(read);
+        ["@a 1\nAC\n+\nII\n", "@a 2\nGT\n+\nII\n", "@a/1\nAC\n+\nII\n@a/2\nGT\n+\nII\n", "@b\nAC\n+\nII\n"]
+            .map(read);
     for files in
         [[&first, &second, &other, &both], [&both, &other, &first, &second], [&other, &both, &second, &first]]
     {

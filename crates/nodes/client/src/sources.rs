@@ -64,18 +64,31 @@ impl Client {
     pub async fn add_source(
         &self,
         (id, index): (JobId, u32),
+        input: (&InputSource, ReadOptions),
+        catalog: &dyn Catalog,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let added = self.add_to_open_upload((id, index), input, catalog, progress).await;
+        // A close may overtake a repeated source at any step. Its refusals would then advise making a second job.
+        let was_answered =
+            |error: &anyhow::Error| !matches!(error.downcast_ref(), Some(Error::Unavailable(_)));
+        ensure!(
+            !(added.as_ref().is_err_and(was_answered)
+                && matches!(self.upload_sources(id).await, Err(Error::Refused(_)))
+                && self.status(id).await.is_ok()),
+            "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"
+        );
+        added
+    }
+
+    async fn add_to_open_upload(
+        &self,
+        (id, index): (JobId, u32),
         (input, mut options): (&InputSource, ReadOptions),
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources, .. } = match self.upload_sources(id).await {
-            Err(Error::Refused(_)) if self.status(id).await.is_ok() => {
-                bail!(
-                    "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"
-                )
-            }
-            found => found?,
-        };
+        let UploadSources { upload, sources, .. } = self.upload_sources(id).await?;
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
         let input = self.measured(input, &options, progress).await?;

@@ -146,10 +146,10 @@ pub(super) fn check_client(headers: &HeaderMap, draft: &Pipeline) -> Result<(), 
             Cause::Invalid.because("this grid takes uploads only from assay 0.8.0 or later; upgrade assay")
         );
     }
-    check_can_cut(headers, draft)
+    Ok(())
 }
 
-/// Refuses a client of 0.8.0 an upload whose reads may be grouped. It would say only that it lacks the program's version.
+/// Refuses a client of 0.8.0 the key of an upload whose reads may be grouped. It would say only that it lacks the program's version.
 fn check_can_cut(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
     let is_previous = headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(b"assay/0.8."));
     if is_previous && matches!((&*draft.program.name, draft.program.version), ("tidewater", 7..)) {

@@ -76,17 +76,23 @@ fn pcs_that_are_back_from_a_night_are_holders_again() {
     let (sleepers, others): (Vec<_>, Vec<_>) = grid.workers().into_iter().partition(|it| it % 10 < 7);
     sleepers.iter().for_each(|&it| grid.power_off(it, false));
     grid.run_for(MINUTE);
-    let before_morning = copies(&grid, job).len();
+    let morning = grid.now();
     sleepers.iter().for_each(|&it| grid.restart(it));
     grid.run_for(MINUTE / 4);
     let sent = input_sent_times(&grid, job);
     assert!(sent < 1.35, "{sent}");
 
-    // Only those who slept have the input now. A split that was copied to one of them since counts as sent again.
-    let copied = copies(&grid, job)[before_morning..].iter().filter(|it| sleepers.contains(&it.who)).count();
+    // Only those who slept have the input now. Nothing has been copied to them since, but for a split whose holder was passed over for
+    // a rival. That copy counts as input sent again.
+    let since = |all: Vec<Assigned>| all.into_iter().filter(|it| it.at >= morning);
+    let copied: Vec<_> = since(copies(&grid, job)).filter(|it| sleepers.contains(&it.who)).collect();
+    for copy in &copied {
+        let reruns = since(attempts(&grid, job, 0, AttemptKind::Restore)).filter(|it| it.task == copy.task);
+        assert!(reruns.count() >= 2, "{copy:?}");
+    }
     others.iter().for_each(|&it| grid.kill(it, true));
     finish(&mut grid, job);
-    let in_all = input_sent_times(&grid, job) + copied as f64 / f64::from(MAPPERS);
+    let in_all = input_sent_times(&grid, job) + copied.len() as f64 / f64::from(MAPPERS);
     assert!(in_all < sent + 0.1, "{sent}, and then {in_all}");
 }
 
