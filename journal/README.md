@@ -220,6 +220,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [admitted-faults](runs/admitted-faults.md) | Going through every admitted fault: what the checks found, which fixes broke something, and the planted bugs. |
 | [eighth-release](runs/eighth-release.md) | The worst that was left, the fixes that broke something, the last checks, and what all the fixes cost. |
 | [first-users-link](runs/first-users-link.md) | Mending the losses of 0.8.0, and the first user's wait on 1 Gbit/s, before and after. |
+| [half-the-bytes](runs/half-the-bytes.md) | Grouped reads, packed witnesses and copies of the input, beside the start: the gains, the costs, the checks and the misses. |
 | [seal-without-witness](runs/seal-without-witness.md) | A prototype of the seal with no witness: 27% less wait, simulated, for a trusted share of about 1. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
