@@ -47,16 +47,18 @@ pub enum Lie {
     /// A mapper's true k-mers, with one super-k-mer of every piece split in two. A graph task's true shard, with each k-mer
     /// of its witness as a path of its own. Elsewhere, `ChangeOne`.
     Respell,
-    /// A mapper's true k-mers, each as a super-k-mer of its own. In later stages, the truth and a million invented
+    /// A mapper's true k-mers, each as a super-k-mer of its own. In later stages, the truth and this many invented
     /// k-mers.
-    Pad,
+    Pad(usize),
     /// Where one seal checks a table's shards: a solid k-mer is also given as a weak one, so that the tally holds. Elsewhere,
     /// `ChangeOne`.
     SplitCount,
 }
 
-/// About 7 MB of a table.
-const PADDING_KMERS: usize = 1 << 20;
+impl Lie {
+    /// About 7 MB of a table.
+    pub const PADDING_KMERS: usize = 1 << 20;
+}
 
 /// A false output for `task`. The same seed gives the same lie, so that colluders can agree. `None` if `honest`
 /// is not an output of that task, or has fewer pieces than the lie needs.
@@ -140,7 +142,7 @@ impl Forger<'_> {
         let lies = match self.lie {
             Lie::ChangeOne | Lie::MoveOne | Lie::SplitCount => 1,
             Lie::InPieces(pieces) => pieces as usize,
-            Lie::InEveryPiece | Lie::Respell | Lie::Pad => honest.len(),
+            Lie::InEveryPiece | Lie::Respell | Lie::Pad(_) => honest.len(),
         };
         let mut reducers: Vec<usize> = (0..honest.len()).collect();
         reducers
@@ -159,7 +161,7 @@ impl Forger<'_> {
             all.push((super_kmer, weight));
             Ok(())
         })?;
-        if self.lie == Lie::Pad {
+        if let Lie::Pad(_) = self.lie {
             let singly = |(super_kmer, weight): (SuperKmer, u64)| {
                 super_kmer.kmers(geometry).map(move |kmer| (alone(super_kmer.bucket, kmer), weight))
             };
@@ -199,9 +201,9 @@ impl Forger<'_> {
             SHUFFLE => self.job.reducer_buckets(task.index),
             _ => self.job.graph_buckets(task.index),
         };
-        if self.lie == Lie::Pad {
+        if let Lie::Pad(padding) = self.lie {
             let windows = 1 << (2 * self.job.geometry.flank);
-            return kmers.extend((0..PADDING_KMERS).map(|_| {
+            return kmers.extend((0..padding).map(|_| {
                 let bucket = buckets.start + self.random.below(buckets.len() as u64) as u32;
                 (bucket, Kmer::new(1, self.random.below(windows), [false; 2]), min_count)
             }));

@@ -393,8 +393,16 @@ fn honest_outputs_are_within_the_limit_and_padded_ones_are_not() {
                 honest.job.pipeline.consumers(TABLE).map(|it| bytes(honest.output(it))).sum::<u64>() <= limit
             );
             assert!(
-                bytes(forge(&honest.job.pipeline, SHARD, &honest.outputs[&SHARD], 0, Lie::Pad).unwrap())
-                    > limit
+                bytes(
+                    forge(
+                        &honest.job.pipeline,
+                        SHARD,
+                        &honest.outputs[&SHARD],
+                        0,
+                        Lie::Pad(Lie::PADDING_KMERS)
+                    )
+                    .unwrap()
+                ) > limit
             );
         }
     }

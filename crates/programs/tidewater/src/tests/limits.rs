@@ -125,7 +125,9 @@ fn reads_of_one_locus_share_their_bases_in_a_piece() {
 fn a_padded_output_is_over_its_limit() {
     let honest = TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
     for task in [COUNT, SHUFFLE, GRAPH].map(|stage| TaskId::new(stage, 0)) {
-        let padded = forge(&honest.job.pipeline, task, &honest.outputs[&task], 0, Lie::Pad).unwrap();
+        let padded =
+            forge(&honest.job.pipeline, task, &honest.outputs[&task], 0, Lie::Pad(Lie::PADDING_KMERS))
+                .unwrap();
         assert!(honest.is_within_limits(task) && !honest.with_output(task, padded).is_within_limits(task));
     }
 }

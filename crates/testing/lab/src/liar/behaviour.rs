@@ -295,8 +295,9 @@ impl LiarBehaviour {
     async fn invent(&self, attempt: &Attempt, truth: &Arc<HeldOutput>) -> io::Result<Option<Forgery>> {
         let Assignment { task, pipeline, .. } = attempt.assignment().clone();
         let (kind, seed, truth) = (self.liar.kind, self.seed ^ u64::from(task.index), truth.clone());
+        let is_slow = self.liar.bytes_per_second().is_some();
         attempt
-            .compute(move |_, _| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed)))
+            .compute(move |_, _| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed, is_slow)))
             .await?
     }
 

@@ -31,6 +31,7 @@ impl Forgery {
         task: TaskId,
         honest: &[Piece],
         seed: u64,
+        is_sent_slowly: bool,
     ) -> Option<Self> {
         let well_formed = |lie| match pipeline.program.name.as_str() {
             assay_tidewater::NAME => forge(pipeline, task, honest, seed, lie).map(Self::Pieces),
@@ -68,7 +69,12 @@ impl Forgery {
             }),
             LiarKind::Confess if task.stage == 0 => well_formed(Lie::Respell),
             LiarKind::Respell => well_formed(Lie::Respell),
-            LiarKind::Pad => well_formed(Lie::Pad),
+            LiarKind::Pad if is_sent_slowly => well_formed(Lie::Pad(Lie::PADDING_KMERS)),
+            // Several times the truth. Inventing a million k-mers for a tiny task takes so long that a rival's answer can come first.
+            LiarKind::Pad => {
+                let bytes: u64 = honest.iter().map(|piece| piece.name().bytes).sum();
+                well_formed(Lie::Pad((bytes as usize).clamp(1 << 10, Lie::PADDING_KMERS)))
+            }
             LiarKind::Nudge => well_formed(Lie::ChangeOne),
             LiarKind::Split => well_formed(Lie::SplitCount),
             LiarKind::Three => well_formed(Lie::InPieces(3)),
