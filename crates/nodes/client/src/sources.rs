@@ -70,12 +70,9 @@ impl Client {
     ) -> anyhow::Result<()> {
         let added = self.add_to_open_upload((id, index), input, catalog, progress).await;
         // A close may overtake a repeated source at any step. Its refusals would then advise making a second job.
-        let was_answered =
-            |error: &anyhow::Error| !matches!(error.downcast_ref(), Some(Error::Unavailable(_)));
+        let is_gone = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::NotFound);
         ensure!(
-            !(added.as_ref().is_err_and(was_answered)
-                && matches!(self.upload_sources(id).await, Err(Error::Refused(_)))
-                && self.status(id).await.is_ok()),
+            !(added.as_ref().is_err_and(is_gone) && self.status(id).await.is_ok()),
             "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"
         );
         added

@@ -70,10 +70,10 @@ impl Forgery {
             LiarKind::Confess if task.stage == 0 => well_formed(Lie::Respell),
             LiarKind::Respell => well_formed(Lie::Respell),
             LiarKind::Pad if is_sent_slowly => well_formed(Lie::Pad(Lie::PADDING_KMERS)),
-            // Several times the truth. Inventing a million k-mers for a tiny task takes so long that a rival's answer can come first.
+            // Over ten times the truth. Inventing a million k-mers for a tiny task takes so long that a rival's answer can come first.
             LiarKind::Pad => {
                 let bytes: u64 = honest.iter().map(|piece| piece.name().bytes).sum();
-                well_formed(Lie::Pad((bytes as usize).clamp(1 << 10, Lie::PADDING_KMERS)))
+                well_formed(Lie::Pad((2 * bytes as usize).clamp(1 << 13, Lie::PADDING_KMERS)))
             }
             LiarKind::Nudge => well_formed(Lie::ChangeOne),
             LiarKind::Split => well_formed(Lie::SplitCount),
