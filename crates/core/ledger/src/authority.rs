@@ -6,7 +6,7 @@
 use assay_commitment::Hash;
 use assay_dataflow::{DatasetName, JobId};
 
-use crate::{Action, Ledger, Scope, dataset::DatasetId};
+use crate::{Action, Ledger, Scope, StudyAction, dataset::DatasetId};
 
 impl Ledger {
     /// Whether this token may have the action done now.
@@ -34,6 +34,10 @@ impl Ledger {
                 upload.owner == submitter && terms.datasets.iter().all(owns_dataset)
             }
             Action::DeleteDataset(name) => owns_dataset(name),
+            Action::Study(action) => {
+                !matches!(**action, StudyAction::Publish(..))
+                    && self.study_named_by(action).is_none_or(|(owner, _)| owner == submitter)
+            }
             Action::NoteCopied(upload, names) => owns_job(*upload) && names.iter().all(owns_dataset),
             Action::Extend(extension) => owns_job(extension.upload),
             Action::Submit(submission) => owns_job(submission.job),

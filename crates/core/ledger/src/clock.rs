@@ -67,7 +67,7 @@ impl Ledger {
     /// How much longer a job's result is kept, if there is a retention period and the result is not published.
     pub fn time_left(&self, job: &Job) -> Option<Duration> {
         let period = self.period_in_force()?;
-        job.can_expire().then(|| period.saturating_sub(self.age_of(DatasetId::Result(job.id))))
+        self.can_expire(job).then(|| period.saturating_sub(self.age_of(DatasetId::Result(job.id))))
     }
 
     pub(crate) fn period_in_force(&self) -> Option<Duration> {
@@ -114,7 +114,7 @@ impl Ledger {
 
     fn results_older(&self, age: Duration) -> Vec<JobId> {
         self.jobs()
-            .filter(|job| job.can_expire() && self.age_of(DatasetId::Result(job.id)) >= age)
+            .filter(|job| self.can_expire(job) && self.age_of(DatasetId::Result(job.id)) >= age)
             .map(|job| job.id)
             .collect()
     }
@@ -182,12 +182,11 @@ impl Ledger {
         }
         self.clock = Clock { now, latest_start: now };
     }
-}
 
-impl Job {
-    fn can_expire(&self) -> bool {
-        matches!(self.ending, Some(Ending::Finalized { .. }))
-            && !self.is_deleted
-            && self.publication.is_none()
+    fn can_expire(&self, job: &Job) -> bool {
+        matches!(job.ending, Some(Ending::Finalized { .. }))
+            && !job.is_deleted
+            && job.publication.is_none()
+            && self.study_that_keeps(job.id).is_none()
     }
 }

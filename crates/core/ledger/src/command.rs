@@ -245,7 +245,10 @@ impl Command {
     /// Whether this is one of the commands by which jobs usually end, and free their tasks.
     pub fn may_end_a_job(&self) -> bool {
         match self {
-            Self::Order(order) => matches!(order.action, Action::Fail { .. }),
+            Self::Order(order) => match &order.action {
+                Action::Study(action) => matches!(**action, crate::StudyAction::Delete(..)),
+                action => matches!(action, Action::Fail { .. }),
+            },
             Self::FinalizeAgain { .. } => true,
             _ => matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. }),
         }
@@ -513,6 +516,9 @@ pub enum Refusal {
         /// The quota, in bytes.
         limit: u64,
     },
+    /// From format 8: a study's rules forbid it.
+    #[error("{0}")]
+    Study(crate::StudyRefusal),
 }
 
 impl Refusal {

@@ -10,7 +10,9 @@ use assay_dataflow::{Extra, JobId, Pipeline, Stage};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, UnixTime, dataset::DatasetId};
+use crate::{
+    Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, StudyRefusal, UnixTime, dataset::DatasetId,
+};
 
 /// How many jobs without data (failed, cancelled or deleted) keep their status. Each takes a few kilobytes.
 /// Beyond that, each such job takes the place of its own owner's oldest, so nobody can push out another's.
@@ -163,6 +165,9 @@ impl Ledger {
 
     /// The job keeps what its status shows. Its key is freed, so that the same request can be run again.
     pub(crate) fn delete(&mut self, id: JobId) -> Outcome {
+        if let Some(study) = self.study_that_keeps(id) {
+            return Outcome::Refused(StudyRefusal::Published(study).into());
+        }
         let job = match self.jobs.get_mut(&id).filter(|job| !job.is_open()) {
             None => return Outcome::Refused(Refusal::UnknownJob),
             Some(job) if job.ending.is_none() => return Outcome::Refused(Refusal::JobRunning),
@@ -175,6 +180,7 @@ impl Ledger {
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
             job.drop_data();
             self.release(DatasetId::Result(id));
+            self.update_samples_of(id);
             self.add_tombstone(id);
         }
         Outcome::Done

@@ -115,6 +115,7 @@ pub(crate) struct AddedIn8 {
     pub savings: OrdMap<JobId, crate::unpacked::Savings>,
     /// See [`Ledger::grouping`]. Only open uploads have one.
     pub groupings: OrdMap<JobId, crate::grouping::Grouping>,
+    pub studies: crate::study::Studies,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

@@ -17,6 +17,7 @@ impl Ledger {
         self.assert_jobs_have_their_datasets();
         self.assert_datasets_have_their_jobs();
         self.assert_keys_name_their_jobs();
+        self.assert_studies_have_their_jobs();
         self.assert_savings_have_their_inputs();
         assert!(
             self.added

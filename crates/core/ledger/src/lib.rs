@@ -44,6 +44,7 @@ mod rotation;
 mod sign_up;
 mod sources;
 mod standing;
+mod study;
 mod task;
 mod unpacked;
 mod work;
@@ -81,6 +82,10 @@ pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
 pub use standing::{Barrable, Standing};
+pub use study::{
+    Amendment, SampleChange, SampleCounts, SampleRecord, SampleState, Study, StudyAction, StudyId,
+    StudyPublication, StudyRefusal,
+};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
@@ -389,6 +394,7 @@ impl Ledger {
         self.keep_within(id, written.with(outputs.grant, u64::max));
         self.release_rest(id, written);
         self.release_copied(id);
+        self.update_samples_of(id);
         if has_failed {
             self.add_tombstone(id);
         }

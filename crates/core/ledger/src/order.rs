@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admin, Backup, Change, Command, Extension, FinishedSource, Format, Ledger, Outcome, Publication, Quota,
-    Refusal, SignUp, Submission, Terms, UnixTime, Upload,
+    Refusal, SignUp, StudyAction, Submission, Terms, UnixTime, Upload,
 };
 
 /// How many edits are remembered, at about 100 bytes each. An order that is older than all of them is refused.
@@ -120,6 +120,8 @@ pub enum Action {
         source: u32,
         choices: Vec<(assay_program::PartPlace, u32)>,
     },
+    /// From format 8: makes, changes, publishes or deletes a study.
+    Study(Box<StudyAction>),
 }
 
 impl Action {
@@ -147,6 +149,8 @@ enum Subject<'a> {
     /// An owner's idempotency key, and with it the upload or job that has the key.
     Key(&'a str, &'a str),
     Dataset(DatasetName),
+    /// An owner's study of this name.
+    Study(&'a str, &'a str),
 }
 
 /// The latest orders that had a [`Subject`], oldest first.
@@ -368,6 +372,7 @@ impl Ledger {
         match action {
             Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::StateSound(_) | Action::NoteInputVersion(..) | Action::NoteUnpacked(..) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
+            Action::Study(action) => self.study_named_by(action).map(|(owner, name)| Subject::Study(owner, name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(..) => Some(Subject::Project),
@@ -412,6 +417,9 @@ impl Ledger {
                 self.keys.contains_key(&(upload.owner.clone(), upload.key.clone()))
             }
             Action::FinishSource { .. } | Action::Submit(_) | Action::KeepUpload(_) => true,
+            Action::Study(action) => {
+                matches!(&**action, StudyAction::Open { owner, name, .. } if self.study_named(owner, name).is_some())
+            }
             _ => false,
         }
     }
@@ -428,6 +436,7 @@ impl Ledger {
                 return self.note_grouping(upload, source, choices);
             }
             Action::KeepUpload(id) => return self.keep_input(id),
+            Action::Study(action) => return self.change_study(*action, changes),
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
             Action::NoteUnpacked(upload, sizes) => return self.note_unpacked(upload, sizes),

@@ -21,11 +21,22 @@ pub struct Publication {
     pub at: UnixTime,
 }
 
+impl Job {
+    /// See [`Refusal::SecretInReceipt`].
+    pub(crate) fn has_secret_in_receipt(&self) -> bool {
+        self.inputs.iter().any(|file| file.shown().name != file.name)
+    }
+}
+
 impl Ledger {
-    /// The job, if anybody may see its result.
+    /// The job, if anybody may see its result: by itself, or as a sample of a study, whose page is then given.
     pub fn published(&self, id: JobId) -> Option<(&Job, &Publication)> {
-        let job = self.job(id).filter(|_| !self.is_barred_by_list(&Barrable::Result(id)))?;
-        Some((job, job.publication.as_deref()?))
+        Some((self.job(id)?, self.own_page(id).or_else(|| self.page_of_sample(id))?))
+    }
+
+    /// The job's own page, if anybody may see that.
+    pub fn own_page(&self, id: JobId) -> Option<&Publication> {
+        self.job(id).filter(|_| !self.is_barred_by_list(&Barrable::Result(id)))?.publication.as_deref()
     }
 
     pub(crate) fn set_publication(&mut self, id: JobId, new: Option<Publication>) -> Outcome {
@@ -36,8 +47,7 @@ impl Ledger {
         if new.is_some() && (job.phase != Phase::Finalized || job.is_deleted) {
             return Outcome::Refused(Refusal::NoResult);
         }
-        let has_secret = job.inputs.iter().any(|file| file.shown().name != file.name);
-        if guards_secrets && has_secret && new.is_some() && job.publication.is_none() {
+        if guards_secrets && job.has_secret_in_receipt() && new.is_some() && job.publication.is_none() {
             return Outcome::Refused(Refusal::SecretInReceipt);
         }
         let first_at = job.publication.as_ref().map(|earlier| earlier.at);

@@ -15,7 +15,7 @@ use crate::{Admin, Change, Command, Ledger, Outcome};
 pub enum Barrable {
     /// An account, which is suspended and pardoned.
     Account(String),
-    /// A result, which is unpublished and published.
+    /// A result or a study, which is unpublished and published.
     Result(JobId),
 }
 
@@ -63,8 +63,7 @@ impl Ledger {
         let suspended = self.members.accounts().filter(|(_, account)| account.suspended);
         let suspended = suspended.map(|(_, account)| Barrable::Account(account.name.clone()));
         // What was published before format 6 has no record.
-        let published =
-            self.jobs().filter(|job| job.publication.is_some()).map(|job| Barrable::Result(job.id));
+        let published = self.with_publication().map(Barrable::Result);
         let uncounted = published.filter(|subject| !self.added.standings.contains_key(subject));
         let subjects = suspended.chain(uncounted).chain(self.added.standings.keys().cloned());
         subjects.filter_map(|subject| self.standing(&subject).map(|standing| (subject, standing)))
@@ -83,7 +82,8 @@ impl Ledger {
     fn standing(&self, subject: &Barrable) -> Option<Standing> {
         let is_barred = match subject {
             Barrable::Account(name) => self.members.account(self.members.find(name)?).suspended,
-            Barrable::Result(id) => self.published(self.job(*id)?.id).is_none(),
+            Barrable::Result(id) if self.study(*id).is_some() => self.published_study(*id).is_none(),
+            Barrable::Result(id) => self.own_page(self.job(*id)?.id).is_none(),
         };
         let admissions = self.added.standings.get(subject).map_or(0, |record| record.admissions);
         (self.format() >= 6).then_some(Standing { admissions, is_barred })
@@ -139,7 +139,8 @@ impl Ledger {
             record.admissions = listed.admissions.saturating_add(1);
         } else if is_own_bar {
             // It stays, and with this count it outranks the list, so that it outlasts the next restore too.
-        } else if listed.is_barred {
+        } else if listed.is_barred || matches!(subject, Barrable::Result(id) if self.study(id).is_some()) {
+            // A study that was published again since may have had this ledger's versions withdrawn in between.
             record.recalled.get_or_insert_with(|| self.bar(&subject, changes));
         } else if let Some(Recalled::Suspended(pardon)) = record.recalled.take() {
             self.members.apply(pardon, changes);

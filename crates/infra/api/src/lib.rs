@@ -24,6 +24,7 @@ mod scrapers;
 pub mod signed_url;
 mod status;
 mod storage;
+mod study;
 mod upload;
 #[cfg(feature = "axum")]
 pub mod web_page;
@@ -60,6 +61,11 @@ pub use status::{
 };
 pub use storage::{
     Backup, BackupCheck, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
+};
+pub use study::{
+    LackingSample, NewSample, NewStudy, NewStudyPage, PublicStudy, SAMPLES_FOLDER, STUDY_FILE, SampleOf,
+    SampleState, SampleStatus, SignedStudy, StudyAmendment, StudyId, StudyManifest, StudyPage, StudyQuery,
+    StudySample, StudyStatus, StudySummary, study_params,
 };
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, Grouping, KeyUse,

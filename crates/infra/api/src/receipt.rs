@@ -330,7 +330,7 @@ impl SignedReceipt {
     }
 }
 
-fn check_signature<S: Statement>(
+pub(crate) fn check_signature<S: Statement>(
     signed: &Signed<S>,
     key_changes: &KeyChain,
     pinned: Option<NodeId>,
@@ -346,13 +346,13 @@ fn check_signature<S: Statement>(
     }
 }
 
-fn canonical(receipt: &impl Serialize) -> Vec<u8> {
+pub(crate) fn canonical(receipt: &impl Serialize) -> Vec<u8> {
     let mut bytes = serde_json::to_vec_pretty(receipt).expect("a receipt always serializes");
     bytes.push(b'\n');
     bytes
 }
 
-fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, BadReceipt> {
+pub(crate) fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, BadReceipt> {
     let receipt = serde_json::from_slice(bytes)?;
     if canonical(&receipt) == bytes { Ok(receipt) } else { Err(BadReceipt::Rewritten) }
 }

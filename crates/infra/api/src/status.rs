@@ -18,6 +18,9 @@ pub struct JobStatus {
     /// What its submitter calls it, if anything.
     #[serde(default)]
     pub name: Option<String>,
+    /// The study that it is or was a sample of.
+    #[serde(default)]
+    pub study: Option<crate::SampleOf>,
     /// The name of the token that submitted it.
     #[serde(default)]
     pub owner: String,

@@ -2,6 +2,7 @@
 
 mod datasets;
 mod profile;
+mod studies;
 
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 

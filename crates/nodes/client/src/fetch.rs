@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    SignedReceipt,
+    BadReceipt, SignedReceipt,
     notary::{BATCH_FILES_MAX, file_path, files_path},
 };
 use assay_commitment::{NodeId, PieceRef};
@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
@@ -94,22 +95,31 @@ impl Client {
         Ok(signed)
     }
 
-    /// A host that missed a rotation signs with the old key, so a receipt that fails is asked for from the others.
     pub(crate) async fn genuine_receipt(
         &self,
         job: JobId,
         pinned: Option<NodeId>,
     ) -> anyhow::Result<SignedReceipt> {
-        let mut signed = self.receipt(job).await?;
-        for _ in 1..self.coordinators.known.urls().len() {
-            if signed.verify(pinned).is_ok() {
-                break;
+        let path = format!("/v1/jobs/{job}/receipt");
+        let signed = self.genuine(&path, |signed: &SignedReceipt| signed.verify(pinned)).await?;
+        signed.context("the coordinator's receipt cannot be trusted")
+    }
+
+    /// A host that missed a rotation signs with the old key, so what fails to `verify` is asked for from the others.
+    pub(crate) async fn genuine<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        verify: impl Fn(&T) -> Result<(), BadReceipt>,
+    ) -> Result<Result<T, BadReceipt>, Error> {
+        let mut others = self.coordinators.known.urls().len().saturating_sub(1);
+        loop {
+            let signed = self.get(path).await?;
+            match verify(&signed) {
+                Err(_) if others > 0 => self.coordinators.prefer_another(),
+                verdict => return Ok(verdict.map(|()| signed)),
             }
-            self.coordinators.prefer_another();
-            signed = self.receipt(job).await?;
+            others -= 1;
         }
-        signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
-        Ok(signed)
     }
 }
 

@@ -37,6 +37,7 @@ mod result_folder;
 mod selection;
 mod sources;
 mod staging;
+pub mod study_folder;
 mod submit;
 mod unpacked_size;
 mod upload;

@@ -7,7 +7,7 @@
 use std::{
     ffi::OsString,
     fs::{self, File, TryLockError},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -82,6 +82,20 @@ pub(crate) fn finish_killed_fetch(out: &Path, signed: &SignedReceipt) -> io::Res
         }
     }
     if out.join(RECEIPT_FILE).exists() { fs::remove_dir_all(hidden) } else { Ok(()) }
+}
+
+/// Writes one file so that a power cut leaves all of it, or what was there before.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let partial = path.with_file_name(STAGING);
+    let mut file = File::create(&partial)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())?;
+    fs::rename(partial, path)?;
+    sync_way_to(&path.with_file_name("."))
+}
+
+/// Whether this is the name of what a killed fetch leaves.
+pub(crate) fn is_partial(name: &Path) -> bool {
+    name == Path::new(STAGING)
 }
 
 fn move_out(dir: &Path, out: &Path) -> io::Result<()> {

@@ -153,8 +153,7 @@ impl List {
     fn unvouched_in(&self, ledger: &Ledger) -> Self {
         let (listed, own) =
             (BTreeMap::from_iter(self.standings.clone()), BTreeMap::from_iter(ledger.standings()));
-        let published = ledger.jobs().filter(|job| job.publication.is_some());
-        let bars = published.map(|job| Barrable::Result(job.id)).filter_map(|result| {
+        let bars = ledger.with_publication().map(Barrable::Result).filter_map(|result| {
             let own = own.get(&result).copied().unwrap_or_default();
             (listed.get(&result) < Some(&own)).then(|| (result, own.barred_over_any_list()))
         });

@@ -32,6 +32,7 @@ mod scrape;
 mod sources;
 mod storage;
 mod stored;
+mod studies;
 mod volunteers;
 
 use std::sync::Arc;
@@ -117,6 +118,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(sources::list, sources::finish))
         .routes(routes!(sources::close))
         .routes(routes!(grouping::show, grouping::note))
+        .routes(routes!(studies::amend))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
         .routes(routes!(intake::open, keys::find))
         .routes(routes!(intake::measure))
@@ -138,6 +140,10 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(jobs::receipt))
         .routes(routes!(jobs::download))
         .routes(routes!(publication::publish, publication::unpublish))
+        .routes(routes!(studies::list, studies::open))
+        .routes(routes!(studies::show, studies::delete))
+        .routes(routes!(studies::manifest))
+        .routes(routes!(studies::public::publish, studies::public::unpublish))
         .routes(routes!(grid::health))
         .routes(routes!(grid::cluster))
         .routes(routes!(grid::fleet))
@@ -182,6 +188,8 @@ fn public_routes() -> OpenApiRouter<Arc<Shared>> {
         .routes(routes!(publication::short_receipt))
         .routes(routes!(publication::archive))
         .routes(routes!(publication::file))
+        .routes(routes!(studies::public::describe))
+        .routes(routes!(studies::public::manifest))
         .routes(routes!(public::request_account))
         .routes(routes!(public::request_status))
         .layer(DefaultBodyLimit::max(public::BODY_BYTES_MAX))
@@ -265,7 +273,8 @@ fn refused(refusal: Refusal) -> Problem {
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
         SubmitterFull { .. } | GridFull { .. } | ApplicantsAccount(_) => Cause::Conflict.because(refusal),
-        UnknownDataset(_) => Cause::NotFound.because(refusal),
+        UnknownDataset(_) | Study(assay_ledger::StudyRefusal::Unknown) => Cause::NotFound.because(refusal),
+        Study(_) => Cause::Conflict.because(refusal),
         NoRoom { .. } | DatasetInUse(_) | DatasetIncluded(_) => Cause::Conflict.because(refusal),
         _ if refusal.is_for_now() => Cause::Full.because(refusal),
         NotPermitted => Cause::Forbidden.because(refusal),

@@ -93,8 +93,7 @@ fn teams(members: &Members) -> Vec<RankedTeam> {
 }
 
 fn results(ledger: &Ledger) -> Vec<ResultLink> {
-    let published =
-        ledger.jobs().filter_map(|job| job.publication.as_ref().and_then(|_| ledger.published(job.id)));
+    let published = ledger.jobs().filter_map(|job| Some((job, ledger.own_page(job.id)?)));
     let newest =
         published.k_smallest_relaxed_by_key(RESULTS_SHOWN_MAX, |(job, page)| Reverse((page.at, job.number)));
     newest

@@ -12,6 +12,8 @@ const NOTE_BYTES_MAX: usize = 200;
 const PROJECT_NAME_BYTES_MAX: usize = 100;
 const TITLE_BYTES_MAX: usize = 200;
 const DESCRIPTION_BYTES_MAX: usize = 2000;
+/// For all of a study's authors together: a hundred names or more.
+const AUTHORS_BYTES_MAX: usize = 4000;
 const URL_BYTES_MAX: usize = 300;
 
 /// Why some text was refused. Each variant holds the name of the field, as its writer knows it.
@@ -37,6 +39,9 @@ pub enum BadText {
     /// It is not an HTTP or HTTPS URL.
     #[error("the {0} must be a URL that starts with https:// or http://")]
     NotAUrl(&'static str),
+    /// It is not a bare DOI.
+    #[error("the DOI must be like 10.5281/zenodo.1234")]
+    NotADoi,
 }
 
 /// Checks the name of an account or team, by the rules of Unicode's UTS #39 for identifiers.
@@ -75,6 +80,24 @@ pub fn check_publication(title: &str, description: &str) -> Result<(), BadText> 
     }
     check_line("title", title, TITLE_BYTES_MAX)?;
     check_line("description", &description.replace('\n', " "), DESCRIPTION_BYTES_MAX)
+}
+
+/// Checks what a published study's citation says. Its DOI becomes a link.
+pub fn check_citation(authors: &[String], licence: Option<&str>, doi: Option<&str>) -> Result<(), BadText> {
+    if authors.iter().any(|author| author.trim().is_empty()) {
+        return Err(BadText::Empty("name of an author"));
+    }
+    check_line("list of authors", &authors.join("; "), AUTHORS_BYTES_MAX)?;
+    check_line("licence", licence.unwrap_or_default(), TITLE_BYTES_MAX)?;
+    let Some(doi) = doi else { return Ok(()) };
+    check_line("DOI", doi, URL_BYTES_MAX)?;
+    let is_doi =
+        doi.strip_prefix("10.").and_then(|rest| rest.split_once('/')).is_some_and(|(registrant, item)| {
+            registrant.split('.').all(|part| part.parse::<u32>().is_ok())
+                && !item.is_empty()
+                && !item.contains(' ')
+        });
+    is_doi.then_some(()).ok_or(BadText::NotADoi)
 }
 
 fn check_url(field: &'static str, url: &str) -> Result<(), BadText> {

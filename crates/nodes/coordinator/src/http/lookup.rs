@@ -19,6 +19,10 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
         return ledger.job(id).ok_or_else(|| no_job(text));
     }
     let fitting: Vec<_> = named(ledger, text).chain(beginning_with(ledger, text)).collect();
+    if fitting.is_empty() && ledger.studies().any(|study| study.name == text) {
+        return Err(Cause::NotFound
+            .because(format!("{text} is a study, and no job; see `assay study status {text}`")));
+    }
     only(&fitting, text, DIGITS_MIN)
 }
 
@@ -40,9 +44,11 @@ pub fn find_to_change<'a>(ledger: &'a Ledger, caller: &str, text: &str) -> Resul
 }
 
 /// Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get somebody else's
-/// result from the day on which its own expires.
+/// result from the day on which its own expires. A sample's name means its newest version.
 fn named<'a>(ledger: &'a Ledger, text: &str) -> impl Iterator<Item = &'a Job> {
-    let all = || ledger.jobs().filter(move |job| job.name.as_deref() == Some(text));
+    let all = || {
+        ledger.jobs().filter(move |job| job.name.as_deref() == Some(text) && !ledger.is_superseded(job.id))
+    };
     let in_use_by: BTreeSet<_> =
         all().filter(|job| !job.is_deleted).map(|job| ledger.owner(job.id)).collect();
     all().filter(move |job| !(job.is_deleted && in_use_by.contains(&ledger.owner(job.id))))

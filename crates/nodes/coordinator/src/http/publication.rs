@@ -53,9 +53,12 @@ pub async fn publish(
         .order(&shared, Action::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
         .await?;
     crate::barred::save(&shared).await;
-    let origin = shared.config.website.as_ref().map(WebsiteConfig::origin);
-    let origin = origin.as_deref().unwrap_or(&shared.config.member().url);
-    Ok(Json(PublishedAt { id, url: format!("{origin}/results/{id}") }))
+    Ok(Json(PublishedAt { id, url: format!("{}/results/{id}", origin(&shared)) }))
+}
+
+/// The grid's public name, or else this coordinator's.
+pub(super) fn origin(shared: &Shared) -> String {
+    shared.config.website.as_ref().map_or_else(|| shared.config.member().url.clone(), WebsiteConfig::origin)
 }
 
 /// Take the public page of a job of your own away, and cut off its downloads. The result stays.
@@ -194,7 +197,7 @@ async fn published(shared: &Shared, id: &str) -> Result<(Ledger, JobId), Problem
 
 /// A submitter's kernel chose these bytes, and this origin also has the dashboard's tokens. So a browser must save them,
 /// and never run them.
-fn attachment(name: &str, body: impl IntoResponse) -> Response {
+pub(super) fn attachment(name: &str, body: impl IntoResponse) -> Response {
     let name = name.replace(|c: char| !c.is_ascii_alphanumeric() && !".-_".contains(c), "_");
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream"),

@@ -167,6 +167,17 @@ impl PublishedResults {
         opening.await.map_err(unreadable)?
     }
 
+    /// A reply that the coordinator makes itself. It takes a download's place, and its share of the rate.
+    pub async fn metered(
+        &self,
+        from: IpAddr,
+        making: impl Future<Output = Result<Vec<u8>, Problem>>,
+    ) -> Result<Vec<u8>, Problem> {
+        let (_slot, bytes) = (self.slot(from)?, making.await?);
+        self.limiter.take(bytes.len()).await;
+        Ok(bytes)
+    }
+
     fn slot(&self, from: IpAddr) -> Result<Slot, Problem> {
         let busy = || Cause::Unavailable.because("too many downloads are under way; try again in a moment");
         self.slots.take(from).ok_or_else(busy)

@@ -33,6 +33,10 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
     JobStatus {
         id: job.id,
         name: job.name.clone(),
+        study: shared.replica.peek(|ledger| {
+            let (study, sample) = ledger.sample_of(job.id)?;
+            Some(assay_api::SampleOf { id: study.id, name: study.name.clone(), sample: sample.into() })
+        }),
         owner: job.owner_name().into(),
         phase: phase(job.phase),
         root,

@@ -1,0 +1,75 @@
+//! The routes of studies.
+
+use anyhow::Context;
+use assay_api::{
+    Acknowledged, Cause, NewStudy, NewStudyPage, PublishedAt, SignedStudy, StudyAmendment, StudyId,
+    StudyQuery, StudyStatus, StudySummary,
+};
+use assay_commitment::NodeId;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Every study, oldest first.
+    pub async fn studies(&self) -> Result<Vec<StudySummary>, Error> {
+        self.get("/v1/studies").await
+    }
+
+    /// The study that `text` names: by its id or its name, perhaps followed by `@VERSION`.
+    pub async fn study(&self, text: &str) -> Result<StudyStatus, Error> {
+        self.study_with(text, StudyQuery::default()).await
+    }
+
+    /// Likewise, with a choice of how it is found and what is listed.
+    pub async fn study_with(&self, text: &str, query: StudyQuery) -> Result<StudyStatus, Error> {
+        let StudyQuery { to_change, files } = query;
+        self.get(&format!("{}?to_change={to_change}&files={files}", path_of(text)?)).await
+    }
+
+    /// A study's manifest, with its signature checked.
+    pub async fn signed_study(&self, text: &str, pinned: Option<NodeId>) -> anyhow::Result<SignedStudy> {
+        let path = format!("{}/manifest", path_of(text)?);
+        let signed = self.genuine(&path, |signed: &SignedStudy| signed.verify(pinned)).await?;
+        signed.context("the coordinator's list of samples cannot be trusted")
+    }
+
+    /// Makes a study with no samples, or finds the caller's of that name.
+    pub async fn open_study(&self, study: &NewStudy) -> Result<StudyId, Error> {
+        let opening =
+            self.edit_until_in_turn(|client| async move { client.post("/v1/studies", study).await });
+        opening.await.map(|Acknowledged { id }| id)
+    }
+
+    /// Adds or changes samples. It undoes nothing, since it names each job that it replaces.
+    pub async fn amend_study(&self, id: StudyId, amendment: &StudyAmendment) -> Result<StudySummary, Error> {
+        let path = &format!("/v1/studies/{id}/samples");
+        if amendment.samples.iter().any(|sample| sample.remove) {
+            return self.post_edit(path, amendment).await;
+        }
+        self.edit_until_in_turn(|client| async move { client.post(path, amendment).await }).await
+    }
+
+    /// Gives a version of a study a public page, or edits that page.
+    pub async fn publish_study(&self, id: StudyId, page: &NewStudyPage) -> Result<PublishedAt, Error> {
+        self.post_edit(&format!("/v1/studies/{id}/publication"), page).await
+    }
+
+    /// Withdraws every version of a study.
+    pub async fn unpublish_study(&self, id: StudyId) -> Result<(), Error> {
+        self.delete_edit(&format!("/v1/studies/{id}/publication")).await
+    }
+
+    /// Deletes a study, with its samples' jobs and results.
+    pub async fn delete_study(&self, id: StudyId) -> Result<(), Error> {
+        self.delete_edit(&format!("/v1/studies/{id}")).await
+    }
+}
+
+/// A URL cannot have "", "." or ".." as a segment of its path.
+fn path_of(text: &str) -> Result<String, Error> {
+    if text.trim_matches('.').is_empty() {
+        return Err(Cause::NotFound.because(format!("there is no study \"{text}\"")).into());
+    }
+    Ok(format!("/v1/studies/{}", utf8_percent_encode(text, NON_ALPHANUMERIC)))
+}
