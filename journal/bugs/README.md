@@ -498,6 +498,7 @@ A limit was also often written into the documents where a few lines would have m
 | [readers-put-off-the-first-step](readers-put-off-the-first-step.md) | Readers' word can put off the rule of progress eightfold |
 | [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
+| [redirect-blames-allowed-site](redirect-blames-allowed-site.md) | A redirect within an allowed site was blamed on the site |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
 | [relay-cap-stops-honest-workers](relay-cap-stops-honest-workers.md) | The cap on passed pieces stops honest workers in a small grid |
@@ -707,6 +708,7 @@ A limit was also often written into the documents where a few lines would have m
 | [tokens-under-the-public-name](tokens-under-the-public-name.md) | Whoever took over the public page's domain got users' tokens |
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [too-many-threads-abort](too-many-threads-abort.md) | `--threads 65535` used up a machine's threads, and aborted |
+| [tools-sheets-refused](tools-sheets-refused.md) | The sheets of nf-core and ENA were refused, with wrong advice |
 | [torture-awaits-forgotten-jobs](torture-awaits-forgotten-jobs.md) | The torture waited for repairs of jobs that a restore had forgotten |
 | [transfers-drip-for-ever](transfers-drip-for-ever.md) | A transfer that only dripped kept a coordinator's memory for ever |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |

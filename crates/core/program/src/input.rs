@@ -3,6 +3,7 @@
 mod local;
 mod name;
 mod saved_text;
+mod stated;
 
 use std::{
     fs::{self, File},
@@ -14,11 +15,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use self::local::FileVersion;
+use self::{local::FileVersion, stated::WrongChecksum};
 pub use self::{
     local::{FileIdentity, widened},
     name::{refused_name, shown_name, stem_and_ending, without_folders},
     saved_text::read_saved_text,
+    stated::StatedChecksum,
 };
 use crate::{
     Sha256,
@@ -43,7 +45,8 @@ pub struct InputFile {
     open: Arc<Open>,
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
-    pub(crate) wants_checksum: bool,
+    wants_checksum: bool,
+    has_stated_checksum: bool,
     pub(crate) bam_qualities: BamQualities,
     /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
     pub(crate) has_writer: bool,
@@ -77,6 +80,7 @@ impl InputFile {
             on_warning,
             on_progress,
             wants_checksum: false,
+            has_stated_checksum: false,
             bam_qualities: BamQualities::SAMTOOLS,
             has_writer: false,
             is_member: false,
@@ -172,6 +176,10 @@ impl InputFile {
         Self { wants_checksum, ..self }
     }
 
+    pub(crate) fn wants_checksum(&self) -> bool {
+        self.wants_checksum || self.has_stated_checksum
+    }
+
     /// Sets how the qualities of BAM become letters.
     pub fn with_bam_qualities(self, bam_qualities: BamQualities) -> Self {
         Self { bam_qualities, ..self }
@@ -234,9 +242,12 @@ impl InputFile {
         CutError::Malformed { file: self.name.clone(), place: place.into(), cause: cause.into() }
     }
 
-    /// The error for a failure to read, which may be temporary.
+    /// The error for a failure to read, which may be temporary, unless the file has ended with a wrong [checksum](Self::held_to).
     pub fn unreadable(&self, cause: io::Error) -> CutError {
-        CutError::Unreadable { file: self.name.clone(), cause }
+        match cause.downcast::<WrongChecksum>() {
+            Ok(wrong) => self.malformed("as a whole", wrong.to_string()),
+            Err(cause) => CutError::Unreadable { file: self.name.clone(), cause },
+        }
     }
 }
 

@@ -33,8 +33,8 @@ pub use fingerprint::{Fingerprint, Fingerprinter};
 pub use idle_cores::{BorrowedCore, FixedCores, IdleCores, Sharing, Units};
 pub use input::widened;
 pub use input::{
-    CutError, FileIdentity, InputFile, ProgramFile, read_saved_text, refused_name, shown_name,
-    stem_and_ending, without_folders,
+    CutError, FileIdentity, InputFile, ProgramFile, StatedChecksum, read_saved_text, refused_name,
+    shown_name, stem_and_ending, without_folders,
 };
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;

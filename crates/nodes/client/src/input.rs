@@ -6,6 +6,7 @@ mod kept;
 mod streamed;
 
 use std::{
+    collections::BTreeMap,
     io::Read,
     path::{Path, PathBuf},
     sync::Arc,
@@ -13,7 +14,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{DatasetContents, notary::in_result};
-use assay_program::{InputFile, read_saved_text, refused_name, shown_name};
+use assay_program::{InputFile, StatedChecksum, read_saved_text, refused_name, shown_name};
 use indicatif::ProgressBar;
 
 pub use self::command::InputCommand;
@@ -21,6 +22,9 @@ pub use self::command::InputCommand;
 /// Notaries read these themselves.
 const IMPORT_SCHEMES: [&str; 3] = ["s3://", "https://", "http://"];
 const STDIN: &str = "-";
+
+/// The checksums that a sample sheet gives its files.
+pub type StatedChecksums = BTreeMap<PathBuf, StatedChecksum>;
 
 /// Where a job's input comes from.
 #[derive(Clone)]
@@ -201,6 +205,11 @@ impl LocalFile {
         &self.file
     }
 
+    /// The [same](Self::counted), held to its checksum if that is `stated`.
+    pub(crate) fn checked(&self, progress: &ProgressBar, stated: &StatedChecksums) -> InputFile {
+        self.counted(progress).held_to(stated.get(Path::new(&self.file.name)))
+    }
+
     /// The file as a program reads it, advancing `progress` as it does.
     pub fn counted(&self, progress: &ProgressBar) -> InputFile {
         let (reading, warning) = (progress.clone(), progress.clone());
@@ -208,6 +217,21 @@ impl LocalFile {
             .clone()
             .on_progress(move |bytes| reading.inc(bytes))
             .on_warning(move |text| warn(&warning, &text))
+    }
+}
+
+/// Refuses a checksum that no file would be held to, since its name is not among those that are `read`.
+pub(crate) fn check_all_are_read<'a>(
+    stated: &StatedChecksums,
+    read: impl Iterator<Item = &'a String>,
+) -> anyhow::Result<()> {
+    let read: std::collections::BTreeSet<_> = read.map(Path::new).collect();
+    match stated.keys().find(|name| !read.contains(name.as_path())) {
+        None => Ok(()),
+        Some(name) => bail!(
+            "the sheet gives {} a checksum, but that is not the full name of one file. Give each file a cell, or remove the checksum",
+            shown_name(&name.to_string_lossy())
+        ),
     }
 }
 
@@ -253,6 +277,8 @@ pub struct ReadOptions {
     pub allow_repeats: bool,
     /// Whether a k-mer job's reads are grouped. The result does not depend on it.
     pub grouping: crate::GroupReads,
+    /// The checksums that some of the files or URLs must have, by their names.
+    pub stated: StatedChecksums,
 }
 
 #[cfg(test)]

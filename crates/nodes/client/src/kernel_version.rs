@@ -1,6 +1,6 @@
 //! Which version of the k-mer program a new job gets, on a grid that may be in the middle of an upgrade.
 
-use assay_api::{ClusterStatus, DatasetContents, NodeState};
+use assay_api::{Cause, ClusterStatus, DatasetContents, NodeState};
 use assay_dataflow::ProgramRef;
 use assay_tidewater::{NAME, Packing, UNGROUPED_VERSION, VERSION};
 use futures::future::join_all;
@@ -23,6 +23,18 @@ impl Client {
         let packings = datasets.iter().flat_map(|it| &it.packed_by).filter_map(Packing::of);
         let least = packings.clone().map(|it| it.version_min()).fold(self.version_in_use().await?, u32::max);
         program.version = packings.map(|it| it.version_max()).fold(program.version.min(least), u32::min);
+        Ok(())
+    }
+
+    /// Refuses to `act` while a host of 0.8.0 may be left, which would ignore the request.
+    pub(crate) async fn require_release_9(&self, act: &str) -> Result<(), Error> {
+        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
+        if cluster.format < FORMAT_WITH_VERSION {
+            let why = format!(
+                "the grid cannot {act} until its operator has upgraded to 0.9.0 and run `assay cluster activate`"
+            );
+            return Err(Cause::Invalid.because(why).into());
+        }
         Ok(())
     }
 

@@ -25,7 +25,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use crate::{
     Client, Error, GroupReads, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
-    input::{ReadOptions, set_length, warn},
+    input::{ReadOptions, StatedChecksums, check_all_are_read, set_length, warn},
     keys::OtherInput,
     link_time::Inflow,
     measured_input::MeasuredInput,
@@ -326,8 +326,27 @@ impl Client {
         if !options.allow_repeats {
             repeats::check_names(&measured)?;
         }
+        self.check_can_hold(&measured, &options.stated).await?;
         set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
         Ok(measured)
+    }
+
+    /// Refuses checksums that would not be compared.
+    async fn check_can_hold(
+        &self,
+        input: &MeasuredInput<'_>,
+        stated: &StatedChecksums,
+    ) -> anyhow::Result<()> {
+        match input {
+            _ if stated.is_empty() => Ok(()),
+            MeasuredInput::Files(files) => {
+                check_all_are_read(stated, files.iter().map(|it| &it.input_file().name))
+            }
+            MeasuredInput::Urls(_, found) => {
+                self.require_release_9("hold a URL to the sheet's checksum").await?;
+                check_all_are_read(stated, found.files.iter().map(|file| &file.url))
+            }
+        }
     }
 
     /// Returns what was `read` before, with the job's own files.

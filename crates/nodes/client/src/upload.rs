@@ -96,7 +96,7 @@ fn to_cut(
         cutting.slice_bytes_min = u64::MAX / 4;
     }
     let file = |file: &LocalFile| {
-        let (counted, shown) = (file.counted(read), shown.clone());
+        let (counted, shown) = (file.checked(read, &options.stated), shown.clone());
         counted
             .on_warning(move |text| warn(&shown, &text))
             .with_checksum(options.checksums && file.dataset().is_none())
@@ -256,7 +256,7 @@ impl Uploader {
                 Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
                 None => self.send(Cutter::start(program, files, cutting, options, &self.progress)).await,
             },
-            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options.checksums).await,
+            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options).await,
         }
     }
 

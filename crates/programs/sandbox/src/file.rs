@@ -60,7 +60,7 @@ pub struct UserPipeline {
 }
 
 /// A mistake in a pipeline file, or in a module or side input that it names.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{place}: {cause}")]
 pub struct PipelineFileError {
     /// The pipeline file's path, and the line if that is known.
@@ -239,6 +239,9 @@ impl PipelineParser<'_> {
 
         let shared =
             meaning::shared_columns(&document.columns, &stages, columns).map_err(|it| self.refuse(it))?;
+        if let Samples::Sheet(sheet) = samples {
+            sheet.check_columns(&shared)?;
+        }
         let table = table.map(|table| table.with_only(&shared));
 
         let mut attachments = Attachments { stored, ..Attachments::default() };

@@ -89,7 +89,7 @@ impl<'a> Slices<'a> {
 
     /// The first slice of each file that is split, and whose checksum is this share's to work out.
     pub fn split_files_to_hash(&self) -> impl Iterator<Item = &FileSlice> {
-        let is_wanted = |file: usize| self.splits[file].is_some() && self.files[file].wants_checksum;
+        let is_wanted = |file: usize| self.splits[file].is_some() && self.files[file].wants_checksum();
         self.seekable.iter().filter(move |slice| slice.index == 0 && is_wanted(slice.file))
     }
 

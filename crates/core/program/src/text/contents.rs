@@ -78,7 +78,7 @@ impl<'a> InputContents<'a> {
         let mut contents = Self { reads_ahead, slots: slots.clone(), ..Self::empty(file) };
         let (source, total) = (file.clone(), contents.raw.clone());
         let open = move || {
-            let hasher = source.wants_checksum.then(Sha256Thread::start).transpose()?;
+            let hasher = source.wants_checksum().then(Sha256Thread::start).transpose()?;
             let raw =
                 CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total.clone())? };
             let (text, archive) = decode(raw, &source)?;

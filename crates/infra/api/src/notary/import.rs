@@ -6,7 +6,7 @@
 use std::{fmt, marker::PhantomData};
 
 use assay_commitment::{Hash, PieceRef, Signed};
-use assay_program::{InputShare, InputSummary, Sha256};
+use assay_program::{InputShare, InputSummary, Sha256, StatedChecksum};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -117,6 +117,9 @@ pub struct ImportTask {
     /// As in an [`ImportQuery`].
     #[serde(deserialize_with = "bounded")]
     pub capabilities: Vec<String>,
+    /// The checksums that files must have, each with its file's place. A notary of 0.8.0 ignores them, so they wait for format 8.
+    #[serde(default, deserialize_with = "bounded", skip_serializing_if = "Vec::is_empty")]
+    pub stated: Vec<(usize, StatedChecksum)>,
 }
 
 /// What an [`ImportTask`] does.

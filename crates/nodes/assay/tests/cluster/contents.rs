@@ -136,8 +136,13 @@ const BUGS: [(&str, Bug); 7] = [
     ("a flipped continuation", |bins| continuation(bins).flip()),
     ("a lost label", |bins| continuation(bins).is_continued = false),
 ];
-const OPTIONS: ReadOptions =
-    ReadOptions { threads: 2, checksums: true, allow_repeats: false, grouping: assay_client::GroupReads::No };
+const OPTIONS: ReadOptions = ReadOptions {
+    stated: std::collections::BTreeMap::new(),
+    threads: 2,
+    checksums: true,
+    allow_repeats: false,
+    grouping: assay_client::GroupReads::No,
+};
 
 /// Short reads, and then one that takes several chunks.
 fn reads_with_a_long_one() -> Reads {

@@ -192,6 +192,7 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
             room: Default::default(),
             name: None,
             options: assay_client::ReadOptions {
+                stated: Default::default(),
                 threads: 1,
                 checksums: true,
                 allow_repeats: false,

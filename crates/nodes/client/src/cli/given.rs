@@ -15,7 +15,10 @@ use assay_sandbox::{SampleSheet, StoredSide, UserPipeline, beside_sheet};
 use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
 use crate::{
     InputCommand, InputSource, LocalFile,
-    input::{earlier::Results, expand_lists, expand_lists_from, is_result, is_url},
+    input::{
+        StatedChecksums, check_all_are_read, earlier::Results, expand_lists, expand_lists_from, is_result,
+        is_url,
+    },
 };
 
 /// The files that each name stands for. As paths, `s3://b/x` and `s3://b/x/` would be one name.
@@ -30,6 +33,8 @@ pub(super) struct GivenInput {
     commands: Vec<InputCommand>,
     pub sheet: Option<SampleSheet>,
     sheet_path: PathBuf,
+    /// The sheet's checksums, unless a dataset is read in place of its files.
+    pub stated: StatedChecksums,
     /// The side inputs that lie in results, by their names in the pipeline file.
     pub sides: BTreeMap<PathBuf, StoredSide>,
     /// The datasets whose parts the job reads where they lie.
@@ -47,7 +52,11 @@ impl GivenInput {
 
     /// The input of a command that has no grid to ask.
     pub fn inspect_locally(&self) -> anyhow::Result<InputSource> {
-        InputSource::of_names(&self.names, &self.commands, |_| None)
+        let input = InputSource::of_names(&self.names, &self.commands, |_| None)?;
+        if let InputSource::Files(files) = &input {
+            check_all_are_read(&self.stated, files.iter().map(|file| &file.input_file().name))?;
+        }
+        Ok(input)
     }
 
     /// The sheet's files are the input, unless a dataset is.
@@ -57,8 +66,12 @@ impl GivenInput {
         let lists = sheet.files().into_iter().map(spell_out).collect::<anyhow::Result<_>>()?;
         let files = expand_sheet(&mut sheet, &lists)?;
         dataset::refuse_among(&files)?;
-        let names = if self.names.is_empty() { files } else { self.names };
-        Ok(Self { names, sheet: Some(sheet), sheet_path: path.into(), ..self })
+        let (names, stated) = if self.names.is_empty() {
+            (files, sheet.checksums().clone())
+        } else {
+            (self.names, self.stated)
+        };
+        Ok(Self { names, stated, sheet: Some(sheet), sheet_path: path.into(), ..self })
     }
 
     /// What the receipt calls each file that the job reads.

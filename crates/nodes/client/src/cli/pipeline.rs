@@ -70,7 +70,8 @@ impl CheckArgs {
         let user = read(&pipeline, Risk::default(), &given, &input)?;
         let InputSource::Files(files) = input else { bail!("the check reads only local files and commands") };
         repeats.check(&files)?;
-        let files: Vec<_> = files.iter().map(|file| file.counted(&ProgressBar::hidden())).collect();
+        let files: Vec<_> =
+            files.iter().map(|file| file.checked(&ProgressBar::hidden(), &given.stated)).collect();
         let threads = thread::available_parallelism().map_or(1, NonZero::get);
         let stages = assay_sandbox::check(&verbose_sandbox(), &user, &files, (mutations, seed), threads)?;
         let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));

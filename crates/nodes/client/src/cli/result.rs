@@ -159,7 +159,8 @@ impl Reference {
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));
-        let (local, files) = (&files, Vec::from_iter(files.iter().map(|file| file.counted(&bar))));
+        let (local, files) =
+            (&files, Vec::from_iter(files.iter().map(|file| file.checked(&bar, &given.stated))));
         let threads = super::threads::count(self.threads);
         let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);

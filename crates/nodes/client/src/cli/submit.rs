@@ -23,8 +23,8 @@ use super::{
     wait::{ensure_finalized, wait},
 };
 use crate::{
-    Client, JobPlanner, JobRequest, RoomOptions, TidewaterPlanner, UnfinishedUpload, repeats::FilesRead,
-    submit::is_outage,
+    Client, JobPlanner, JobRequest, ReadOptions, RoomOptions, TidewaterPlanner, UnfinishedUpload,
+    input::StatedChecksums, repeats::FilesRead, submit::is_outage,
 };
 
 /// It is no doc comment, because rustdoc would take its table for code.
@@ -90,6 +90,8 @@ struct Identity {
     name: Option<String>,
     /// What to advise if its upload is cut off.
     resume: String,
+    /// The checksums of its files, if it is one sample of a sheet.
+    stated: StatedChecksums,
 }
 
 impl Submit {
@@ -108,7 +110,7 @@ impl Submit {
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let identity = Identity { key, name: self.name.clone(), resume };
+        let identity = Identity { key, name: self.name.clone(), resume, stated: Default::default() };
         let (client, id, is_earlier) = self
             .upload(
                 grid,
@@ -140,12 +142,13 @@ impl Submit {
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
-        (Identity { key, name, resume }, read): (Identity, &mut FilesRead),
+        (Identity { key, name, resume, mut stated }, read): (Identity, &mut FilesRead),
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
         let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
+        stated.append(&mut given.stated);
         let client = grid.connect()?;
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();
         let inherited = Inherited::ask(&client, given.all_names(&input), recorded, user.as_ref()).await?;
@@ -168,7 +171,7 @@ impl Submit {
                 datasets: given.included,
                 room: RoomOptions { assume_sound: self.sound.assume_sound, ..self.room.options() },
                 key,
-                options: self.read_args.options(),
+                options: ReadOptions { stated, ..self.read_args.options() },
                 name,
             },
             bytes_bar("uploading"),

@@ -42,6 +42,7 @@ impl ReadArgs {
             checksums: !self.no_checksums,
             allow_repeats: self.repeats.allow_repeats,
             grouping,
+            stated: Default::default(),
         }
     }
 }

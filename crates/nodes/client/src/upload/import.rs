@@ -9,6 +9,7 @@ mod sides;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    path::Path,
     sync::{Mutex, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -22,7 +23,7 @@ use assay_api::{
 };
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_program::{CutOptions, InputShare, InputSummary, shown_name};
+use assay_program::{CutOptions, InputShare, InputSummary, StatedChecksum, shown_name};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -38,10 +39,10 @@ use tokio_util::{
 use self::plan::Plan;
 use super::{SignedAck, Uploader};
 use crate::{
-    Client,
+    Client, ReadOptions,
     error::{Error, RequestFailure},
     flow::{Flow, unless_silent},
-    input::warn,
+    input::{StatedChecksums, warn},
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
     params::IMPORT_SILENCE_FACTOR,
 };
@@ -72,6 +73,7 @@ struct Import<'a> {
     uploader: &'a Uploader,
     cutting: CutOptions,
     checksums: bool,
+    stated: &'a StatedChecksums,
     /// Bounds the tasks that have each notary as their first choice.
     windows: Vec<Semaphore>,
     warnings: Warnings<'a>,
@@ -161,12 +163,14 @@ impl Uploader {
         &self,
         measured: &Measured,
         cutting: CutOptions,
-        checksums: bool,
+        options: &ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
+        let ReadOptions { checksums, ref stated, .. } = *options;
         let import = &Import {
             uploader: self,
             cutting,
             checksums,
+            stated,
             windows: (0..self.notaries.ids().len().max(1))
                 .map(|_| Semaphore::new(TASKS_PER_NOTARY))
                 .collect(),
@@ -198,13 +202,21 @@ impl Uploader {
 
 impl Import<'_> {
     async fn group(&self, number: usize, files: &[RemoteFile], count: u16) -> anyhow::Result<Outcome> {
-        let whole = ImportWork::Whole { checksums: self.checksums, may_divide: count > 1 };
+        // A stated checksum is compared as the file passes, which spares it a second download.
+        let may_divide = count > 1 && self.stated_for(files).is_empty();
+        let whole = ImportWork::Whole { checksums: self.checksums, may_divide };
         if let Some(outcome) = self.run(number, files, whole).await? {
             return Ok(outcome);
         }
         let checksum = self.checksums.then_some(ImportWork::Checksum(count));
         let shares = (0..count).map(|index| ImportWork::Share(InputShare { index, count }));
         self.run_all(number, files, checksum.into_iter().chain(shares).collect()).await
+    }
+
+    fn stated_for(&self, files: &[RemoteFile]) -> Vec<(usize, StatedChecksum)> {
+        let stated =
+            |(at, file): (_, &RemoteFile)| Some((at, self.stated.get(Path::new(&file.url))?.clone()));
+        files.iter().enumerate().filter_map(stated).collect()
     }
 
     /// Runs several tasks on the same files, and adds up what they have made.
@@ -241,6 +253,7 @@ impl Import<'_> {
             part_bytes: self.cutting.part_bytes as u64,
             growth: self.cutting.pipe_growth.map(|rule| (rule.one_in, rule.bytes_max)),
             capabilities: Vec::new(),
+            stated: self.stated_for(files),
         };
         let tries = Mutex::<Tries>::default();
         let try_at = |notary| async {

@@ -28,6 +28,7 @@ async fn submit_with(grid: &Grid, plan: Box<dyn JobPlanner>, letters: &str) -> a
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
         options: ReadOptions {
+            stated: Default::default(),
             threads: 1,
             checksums: true,
             allow_repeats: false,

@@ -92,7 +92,7 @@ async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> ImportTask {
         _ => vec![RemoteFile { url: url.into(), bytes: Some(1), version: Default::default() }],
     };
     let work = ImportWork::Whole { checksums: false, may_divide: false };
-    ImportTask { files, work, part_bytes, growth: [(1, 0); 2], capabilities: Vec::new() }
+    ImportTask { files, work, part_bytes, growth: [(1, 0); 2], capabilities: Vec::new(), stated: Vec::new() }
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {

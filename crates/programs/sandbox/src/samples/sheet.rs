@@ -1,5 +1,6 @@
 //! Which files are which sample: from a sample sheet, or else from the files' names.
 
+pub(super) mod columns;
 mod folders;
 
 use std::{
@@ -9,30 +10,36 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use assay_program::{read_saved_text, shown_name};
+use assay_program::{StatedChecksum, read_saved_text, shown_name};
 
+use self::columns::Columns;
 use super::{NAME, Sample, SampleTable, table};
 use crate::PipelineFileError;
 
-/// The second name of each is the one in nf-core's sheets.
-const FILE: [&str; 2] = ["file", "fastq_1"];
-const MATE: [&str; 2] = ["mate", "fastq_2"];
 const COMPRESSIONS: [&str; 5] = ["gz", "bgz", "zst", "xz", "bz2"];
 
 /// A job's samples, each with its fields and its files.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct SampleSheet {
+    /// Those besides the names and the files.
     columns: Vec<String>,
     entries: Vec<Entry>,
     /// The line of the first row that has a file and no mate.
     pub(crate) unpaired_line: Option<u64>,
     /// The further fields that name a file of the same format as their row's, each with its column. They may be mates.
     like_input: Vec<(String, PathBuf)>,
+    /// The place of each sample among the entries.
+    places: BTreeMap<String, usize>,
+    /// The columns that a job cannot read, each with the first row that shows why.
+    unfit_columns: BTreeMap<String, PipelineFileError>,
+    checksums: BTreeMap<PathBuf, StatedChecksum>,
 }
 
 #[derive(Clone)]
 struct Entry {
-    fields: Vec<String>,
+    name: String,
+    /// What its rows have in each further column.
+    fields: Vec<BTreeSet<String>>,
     files: Vec<PathBuf>,
 }
 
@@ -52,61 +59,83 @@ impl SampleSheet {
         let refuse = |cause: String| PipelineFileError { place: path.display().to_string(), cause };
         let text = read_saved_text(path).map_err(|error| refuse(error.to_string()))?;
         let mut rows = table::rows(&text).map_err(refuse)?.into_iter();
-        let header = csv::StringRecord::from_iter(rows.next().unwrap_or_default().iter().map(column_name));
-        if let Some((first, second)) = repeated_column(&header) {
-            return Err(refuse(format!(
-                "its columns \"{first}\" and \"{second}\" say the same; give a sample's further files rows of their own"
-            )));
-        }
-        let find = |names: &[&str]| header.iter().position(|column| names.contains(&column));
-        let no_name = || refuse(format!("its first line must name the columns, of which one is \"{NAME}\""));
-        let (name, paths) = (find(&[NAME]).ok_or_else(no_name)?, [find(&FILE), find(&MATE)]);
-        let others = (0..header.len()).filter(|&at| at != name && !paths.contains(&Some(at)));
-        let kept: Vec<_> = std::iter::once(name).chain(others).collect();
-        let fields_of =
-            |row: &csv::StringRecord| kept.iter().map(|&at| row[at].to_owned()).collect::<Vec<_>>();
-
-        let columns = fields_of(&header);
-        let mut sheet = Self { columns, entries: Vec::new(), unpaired_line: None, like_input: Vec::new() };
-        let mut places = BTreeMap::new();
+        let header = rows.next().unwrap_or_default();
+        let columns = Columns::of(&header).map_err(refuse)?;
+        let mut sheet =
+            Self { columns: columns.fields().map(|at| header[at].to_owned()).collect(), ..Self::default() };
         for row in rows {
-            let (line, fields) = (row.position().map_or(0, csv::Position::line), fields_of(&row));
-            let refuse = |cause: &str| PipelineFileError {
-                place: format!("{}:{line}", path.display()),
-                cause: cause.into(),
-            };
-            let [file, mate] = paths.map(|at| Some(&row[at?]).filter(|file| !file.is_empty()));
-            if row[name].is_empty() || fields.iter().any(|field| field.contains(char::is_control)) {
-                return Err(refuse("a sample needs a name, and its fields cannot have tabs or line ends"));
+            let line = row.position().map_or(0, csv::Position::line);
+            let refuse =
+                |cause: String| PipelineFileError { place: format!("{}:{line}", path.display()), cause };
+            let name = &row[columns.name];
+            if name.is_empty() || name.contains(char::is_control) {
+                return Err(refuse("a sample needs a name, which cannot have tabs or line ends".into()));
             }
-            if file.is_none() && paths != [None; 2] {
-                return Err(refuse("it names no file"));
+            let files = columns.files(&row).map_err(refuse)?;
+            if files.is_empty() && columns.has_files() {
+                return Err(refuse("it names no file".into()));
             }
-            if let Some(&at) =
-                kept[1..].iter().find(|&&at| file.is_some() && looks_like_input(&header[at], &row[at]))
-            {
-                return Err(refuse(&format!(
-                    "its column \"{}\" looks like input, but would not be read. Call it \"mate\", or give its files rows of their own. \
-                     If it is only a label, call it otherwise, and end none of its fields in .fq or .fastq",
-                    &header[at]
-                )));
+            if let Some((first, _)) = files.first() {
+                for at in columns.fields().filter(|&at| !columns.is_passed_over(at, &row, &files)) {
+                    sheet.check_unread(path, first, (&header[at], &row[at])).map_err(refuse)?;
+                }
+                if !columns.is_pair(&row, &files) {
+                    sheet.unpaired_line.get_or_insert(line);
+                }
             }
-            for &at in kept[1..].iter().filter(|&&at| file.is_some_and(|it| is_file_like(it, &row[at], path)))
-            {
-                sheet.like_input.push((header[at].to_owned(), beside(path, &row[at])));
+            let place = sheet.add_fields(name, columns.fields().map(|at| &row[at]), refuse);
+            for (file, checksum) in files {
+                let file = beside(path, &file);
+                if let Some(checksum) = checksum
+                    && *sheet.checksums.entry(file.clone()).or_insert_with(|| checksum.clone()) != checksum
+                {
+                    return Err(refuse("an earlier row gives its file another checksum".into()));
+                }
+                sheet.entries[place].files.push(file);
             }
-            if file.is_some() && mate.is_none() {
-                sheet.unpaired_line.get_or_insert(line);
-            }
-            let place = *places.entry(row[name].to_owned()).or_insert(sheet.entries.len());
-            match sheet.entries.get(place) {
-                None => sheet.entries.push(Entry { fields, files: Vec::new() }),
-                Some(earlier) if earlier.fields == fields => {}
-                Some(_) => return Err(refuse("an earlier row has this sample's name, and other fields")),
-            }
-            sheet.entries[place].files.extend(file.into_iter().chain(mate).map(|file| beside(path, file)));
         }
         if sheet.entries.is_empty() { Err(refuse("it has no samples".into())) } else { Ok(sheet) }
+    }
+
+    /// Refuses or notes a further field that may name reads, in a row whose first file is `file`.
+    fn check_unread(&mut self, path: &Path, file: &str, (column, field): (&str, &str)) -> Result<(), String> {
+        if looks_like_input(column, field) {
+            return Err(format!(
+                "its column \"{column}\" looks like input, but would not be read. Call it \"mate\", or give its files rows of their own. \
+                 If it is only a label, call it otherwise, and end none of its fields in .fq or .fastq"
+            ));
+        }
+        if is_file_like(file, field, path) {
+            self.like_input.push((column.to_owned(), beside(path, field)));
+        }
+        Ok(())
+    }
+
+    /// Returns the sample's place. Its rows may differ, as lanes do, in the columns that the job does not read.
+    fn add_fields<'a>(
+        &mut self,
+        name: &str,
+        fields: impl Iterator<Item = &'a str>,
+        refuse: impl Fn(String) -> PipelineFileError,
+    ) -> usize {
+        let place = *self.places.entry(name.to_owned()).or_insert_with(|| {
+            let fields = vec![BTreeSet::new(); self.columns.len()];
+            self.entries.push(Entry { name: name.to_owned(), fields, files: Vec::new() });
+            self.entries.len() - 1
+        });
+        for ((column, known), field) in self.columns.iter().zip(&mut self.entries[place].fields).zip(fields) {
+            known.insert(field.replace(char::is_control, " "));
+            let cause = if field.contains(char::is_control) {
+                "its field has a tab or a line end"
+            } else if known.len() > 1 {
+                "an earlier row has this sample's name, and another field"
+            } else {
+                continue;
+            };
+            let refusal = || refuse(format!("{cause} in the column \"{column}\", which the job reads"));
+            self.unfit_columns.entry(column.clone()).or_insert_with(refusal);
+        }
+        place
     }
 
     /// Makes a sample of each file, or of each two.
@@ -123,10 +152,11 @@ impl SampleSheet {
                     files[0]
                 ));
             }
-            let fields = vec![name.replace(char::is_control, " ")];
-            entries.push(Entry { fields, files: files.iter().map(PathBuf::from).collect() });
+            let (name, files) =
+                (name.replace(char::is_control, " "), files.iter().map(PathBuf::from).collect());
+            entries.push(Entry { name, fields: Vec::new(), files });
         }
-        Ok(Self { columns: vec![NAME.into()], entries, unpaired_line: None, like_input: Vec::new() })
+        Ok(Self { entries, ..Self::default() })
     }
 
     /// Every file, in the order in which the job must read them.
@@ -136,7 +166,7 @@ impl SampleSheet {
 
     /// Each sample's name and files.
     pub fn samples(&self) -> impl Iterator<Item = (&str, &[PathBuf])> {
-        self.entries.iter().map(|entry| (entry.fields[0].as_str(), &entry.files[..]))
+        self.entries.iter().map(|entry| (entry.name.as_str(), &entry.files[..]))
     }
 
     /// The fields that name a file like the input, which is not among it. Each comes with its column.
@@ -145,16 +175,51 @@ impl SampleSheet {
         self.like_input.iter().filter(move |(_, file)| !read.contains(file))
     }
 
+    /// A sample's further fields that are not empty, by their columns. Where its rows differ, their fields are joined by `;`.
+    /// These may be published, so paths and URLs are left out.
+    pub fn fields(&self, sample: &str) -> BTreeMap<String, String> {
+        let fields =
+            self.places.get(sample).into_iter().flat_map(|&place| self.entries[place].joined_fields());
+        self.columns
+            .iter()
+            .cloned()
+            .zip(fields)
+            .filter(|(_, field)| !field.is_empty() && !field.split(';').any(is_address))
+            .collect()
+    }
+
+    /// The checksums that the sheet gives for these of its files.
+    pub fn checksums_of(&self, files: &[PathBuf]) -> BTreeMap<PathBuf, StatedChecksum> {
+        files.iter().filter_map(|file| Some((file.clone(), self.checksums.get(file)?.clone()))).collect()
+    }
+
+    /// The same, for all its files.
+    pub fn checksums(&self) -> &BTreeMap<PathBuf, StatedChecksum> {
+        &self.checksums
+    }
+
+    /// Refuses a sheet that does not give each sample one plain field in each of these columns.
+    pub(crate) fn check_columns(&self, read: &BTreeSet<&str>) -> Result<(), PipelineFileError> {
+        read.iter().find_map(|column| self.unfit_columns.get(*column).cloned()).map_or(Ok(()), Err)
+    }
+
     pub(crate) fn table(&self) -> SampleTable {
-        let sample = |entry: &Entry| Sample { fields: entry.fields.clone(), files: entry.files.len() as u32 };
-        SampleTable { columns: self.columns.clone(), samples: self.entries.iter().map(sample).collect() }
+        let sample = |entry: &Entry| Sample {
+            fields: [entry.name.clone()].into_iter().chain(entry.joined_fields()).collect(),
+            files: entry.files.len() as u32,
+        };
+        let columns = [NAME.to_owned()].into_iter().chain(self.columns.clone()).collect();
+        SampleTable { columns, samples: self.entries.iter().map(sample).collect() }
     }
 }
 
-/// The columns that have a meaning may be named in any case.
-fn column_name(given: &str) -> &str {
-    let mut known = [NAME].into_iter().chain(FILE).chain(MATE);
-    known.find(|name| name.eq_ignore_ascii_case(given)).unwrap_or(given)
+impl Entry {
+    fn joined_fields(&self) -> impl Iterator<Item = String> {
+        let join = |all: &BTreeSet<String>| {
+            Vec::from_iter(all.iter().map(String::as_str).filter(|it| !it.is_empty())).join(";")
+        };
+        self.fields.iter().map(join)
+    }
 }
 
 /// A sheet's paths start from its own folder. Only a name that begins with `@` gives one that does, which is a list's.
@@ -171,6 +236,13 @@ pub fn beside(sheet: &Path, file: &str) -> PathBuf {
 
 fn is_remote(file: &str) -> bool {
     file.contains("://") || file.starts_with("job:")
+}
+
+fn is_address(field: &str) -> bool {
+    let Some((top, _)) = field.split_once(['/', '\\']) else { return false };
+    let is_root_or_host =
+        ["", "~", ".", ".."].contains(&top) || top.ends_with(':') || top.starts_with("ftp.");
+    is_root_or_host || format_of(field).is_some_and(|ending| !ending.contains(' '))
 }
 
 /// Whether a `field` of the `sheet` names a real file, of the same format as `file`.
@@ -211,14 +283,4 @@ fn name_of_pair<'a>(first: &'a str, second: &str) -> &'a str {
     let shared = &first[..differs.map_or(first.len(), |((at, _), _)| at)];
     let name = ["_R", ".R", "_", ".", "-"].iter().find_map(|end| shared.strip_suffix(end)).unwrap_or(shared);
     if name.is_empty() { first } else { name }
-}
-
-/// Only one of two such columns would be read.
-fn repeated_column(header: &csv::StringRecord) -> Option<(&str, &str)> {
-    let mut seen = BTreeMap::new();
-    header.iter().filter(|column| !column.is_empty()).find_map(|column| {
-        let meaning =
-            [FILE, MATE].iter().find(|names| names.contains(&column)).map_or(column, |names| names[0]);
-        Some((seen.insert(meaning, column)?, column))
-    })
 }

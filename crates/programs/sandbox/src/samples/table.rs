@@ -2,7 +2,7 @@
 
 use csv::StringRecord;
 
-use super::NAME;
+use super::{NAME, sheet::columns::names_samples};
 
 /// Spreadsheets use semicolons where the decimal mark is a comma.
 const SEPARATORS: [u8; 3] = *b"\t,;";
@@ -10,8 +10,7 @@ const SEPARATORS: [u8; 3] = *b"\t,;";
 /// The header and the rows below it, all of one length. Rows and columns with nothing in them are left out.
 pub fn rows(text: &str) -> Result<Vec<StringRecord>, String> {
     // The separator is the one that sets the column of names apart from another.
-    let is_header =
-        |row: StringRecord| row.len() > 1 && row.iter().any(|column| column.eq_ignore_ascii_case(NAME));
+    let is_header = |row: StringRecord| row.len() > 1 && row.iter().any(names_samples);
     let separator = SEPARATORS.into_iter().find(|&it| split(text, it).next().is_some_and(is_header));
     let rows = Vec::from_iter(split(text, separator.unwrap_or(b',')));
     let width = rows.first().map_or(0, StringRecord::len);

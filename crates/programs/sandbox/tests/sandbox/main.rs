@@ -12,6 +12,7 @@ mod refusals;
 mod rust_sdk;
 mod samples;
 mod seals;
+mod sheets;
 
 use std::{fs, path::PathBuf, sync::Arc};
 

@@ -131,12 +131,6 @@ fn what_would_mix_samples_up_is_refused_with_its_cause() {
     for (input, tasks, sheet, cause) in [
         (lines, "1", "sample\tfile\nann\ta", "p.toml:1: it would mix the sheet's samples"),
         (lines, each, "ann\ta", "sheet: its first line must name the columns"),
-        (
-            lines,
-            each,
-            "sample\tfile\tage\nann\ta\t1\nann\ta\t2",
-            "sheet:3: an earlier row has this sample's name",
-        ),
         (lines, each, "sample,file\nann,a\nbo,", "sheet:3: it names no file"),
         (
             "split = 'fastq-pairs'",
@@ -206,4 +200,13 @@ fn volunteers_get_only_the_columns_that_are_listed_or_that_a_command_names() {
     run(listed).unwrap();
     assert_eq!(fs::read_to_string(path("out/0000000")).unwrap(), "north");
     assert!(read("columns = ['sight']", kernel).err().unwrap().cause.contains("lists \"sight\""));
+
+    fs::write(path("sheet"), "sample,site,heat,lane\nann,north,\"2\n80\",1\nann,south,280,2").unwrap();
+    assert!(read("", kernel).is_ok());
+    let refusal = |top, code| read(top, code).err().unwrap().to_string();
+    assert!(refusal(listed, kernel).contains("an earlier row has this sample's name"));
+    assert!(
+        refusal("", "command = ['c.wasm', '-t{heat}']")
+            .contains("sheet:2: its field has a tab or a line end")
+    );
 }

@@ -7,6 +7,7 @@ mod keys;
 mod refusals;
 mod repeats;
 mod seeded;
+mod sheets;
 mod streaming;
 
 use std::{process::Command, time::Duration};

@@ -82,7 +82,8 @@ impl Submit {
             self.check_files((&sheet, path), grid).await.with_context(|| path.display().to_string())?;
         let (mut jobs, mut doubted, mut read) = (Vec::new(), Vec::new(), FilesRead::default());
         for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload = self.count_sample(grid, catalog, &name, (path, files), (&input, &mut read)).await;
+            let upload =
+                self.count_sample(grid, catalog, &name, (path, files, &sheet), (&input, &mut read)).await;
             let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
                 Err(refusal) if refusal.is::<KeyInUse>() => {
                     doubted.push(format!("{refusal:#}"));
@@ -164,7 +165,7 @@ impl Submit {
         grid: &GridArgs,
         catalog: &dyn Catalog,
         name: &str,
-        (sheet, cells): (&Path, &[PathBuf]),
+        (sheet, cells, parsed): (&Path, &[PathBuf], &SampleSheet),
         (input, read): (&InputSource, &mut FilesRead),
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (client, planner) = (grid.connect()?, self.kmer_planner()?);
@@ -187,7 +188,12 @@ impl Submit {
                     Some(job) => Params::from_json(&job.draft.program.params)?,
                     None => planner.params,
                 };
-            let identity = Identity { key: key.to_string(), name: Some(name.into()), resume: RESUME.into() };
+            let identity = Identity {
+                key: key.to_string(),
+                name: Some(name.into()),
+                resume: RESUME.into(),
+                stated: parsed.checksums_of(cells),
+            };
             let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs { samples: None });
             let upload = self.upload(grid, catalog, plan, &no_sheet, &files, (identity, read));
             let refusal = match Box::pin(upload).await {

@@ -23,6 +23,8 @@ use super::source::{Reply, SourceFailure};
 
 /// As many as browsers follow.
 const REDIRECTS_MAX: usize = 20;
+const NOT_PLAIN: &str = "a path with `;`, or an escaped `/`, `\\` or `%`";
+const ADVICE_TO_CURL: &str = "Use --from-command 'curl -fsSL --cookie \"\" URL'";
 
 /// The base URLs that may be read, and clients that go nowhere else.
 pub struct Archives {
@@ -62,7 +64,7 @@ impl Archives {
     pub fn file(self: &Arc<Self>, url: &str) -> Result<ArchivedFile, String> {
         let url = Url::parse(url).map_err(|why| why.to_string())?;
         if !is_plain(&url) {
-            return Err("a path with `;`, or an escaped `/`, `\\` or `%`, needs a pipe from curl".into());
+            return Err(format!("{NOT_PLAIN}, needs a pipe from curl"));
         }
         if !is_under(&self.bases, &url) {
             return Err(
@@ -148,7 +150,7 @@ impl ArchivedFile {
             StatusCode::REQUEST_TIMEOUT => SourceFailure::Passing(why),
             _ if status.is_client_error() => SourceFailure::Absent(why),
             _ if status.is_redirection() => {
-                SourceFailure::Absent("it redirects to a site that is not allowed".into())
+                SourceFailure::Absent(why_not_followed(&self.archives.bases, &response))
             }
             _ => SourceFailure::Passing(why),
         })
@@ -171,6 +173,25 @@ fn client_within(bases: Arc<[Url]>, traffic: Traffic) -> anyhow::Result<Client> 
         }
     });
     client.redirect(redirects).build().context("cannot set up a client for the archives")
+}
+
+/// Why a request has ended with this redirect. Its target is not named, since that may have a secret.
+fn why_not_followed(bases: &[Url], redirect: &Response) -> String {
+    let location = Some(text_of(redirect, header::LOCATION)).filter(|location| !location.is_empty());
+    let Some(target) = location.and_then(|location| redirect.url().join(location).ok()) else {
+        return format!("the server answers {}, with no address to go to", redirect.status());
+    };
+    if !bases.iter().any(|base| base.origin() == target.origin()) {
+        "it redirects to a site that is not allowed".into()
+    } else if !is_plain(&target) {
+        format!("it redirects to {NOT_PLAIN}, which notaries do not read. {ADVICE_TO_CURL}")
+    } else if !is_under(bases, &target) {
+        "it redirects to a folder of its site that the operator has not allowed".into()
+    } else {
+        format!(
+            "it redirects without end, as a site does that wants cookies, and notaries keep none. {ADVICE_TO_CURL}"
+        )
+    }
 }
 
 fn may_have_a_secret(url: &Url) -> bool {
@@ -293,6 +314,24 @@ mod tests {
         assert!(file.open(&listed, Some(0..4)).await.is_ok());
         version.store(1, Relaxed);
         assert!(file.open(&listed, Some(0..4)).await.is_err_and(|why| why.to_string().contains("changed")));
+    }
+
+    #[tokio::test]
+    async fn a_redirect_that_is_not_followed_is_refused_with_its_true_cause() {
+        let cases = [
+            ("escaped", "/reads/run%2Fa", "an escaped `/`"),
+            ("itself", "/reads/itself", "without end"),
+            ("folder", "/private/a", "a folder of its site"),
+            ("site", "http://127.0.0.1:1/reads/a", "a site that is not allowed"),
+            ("nowhere", "http://[", "no address"),
+        ];
+        let add =
+            |routes: Router, (name, to, _)| routes.route(&format!("/reads/{name}"), get(Redirect::to(to)));
+        let (base, archives) = archive(cases.into_iter().fold(Router::new(), add)).await;
+        for (name, _, cause) in cases {
+            let said = find(&archives, &format!("{base}{name}")).await.err().unwrap();
+            assert!(said.contains(cause), "{said}");
+        }
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! Running one task of an import, or finding that it has been done.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
@@ -13,7 +14,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::JobId;
-use assay_program::{CutError, CutOptions, Growth, InputSummary, shown_name};
+use assay_program::{CutError, CutOptions, Growth, InputSummary, StatedChecksum, shown_name};
 use assay_protocol::StorageAck;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{runtime::Handle, sync::mpsc, task::coop::consume_budget, time::sleep};
@@ -58,6 +59,7 @@ pub struct Task {
     work: ImportWork,
     cutting: CutOptions,
     sources: Vec<Source>,
+    stated: BTreeMap<usize, StatedChecksum>,
 }
 
 impl Task {
@@ -70,13 +72,13 @@ impl Task {
         let cutting = cutting(&task)?;
         check_urls(task.files.iter().map(|file| &file.url))?;
         let upload = api.notary.open_upload(job).await?;
-        let ImportTask { files, work, part_bytes, growth, capabilities } = task;
+        let ImportTask { files, work, part_bytes, growth, capabilities, stated } = task;
         let results = Results::allowed_by(&api, submitter, &capabilities).await?;
         let unsigned: Vec<_> =
             files.iter().map(|it| (without_signature(&it.url), it.bytes, &it.version)).collect();
         // Another release may cut the same files otherwise, and its shares would not fit together with ours.
         let identity = (env!("CARGO_PKG_VERSION"), job, &upload.draft, unsigned, work, part_bytes, growth);
-        let name = Hash::of_value("assay import task", &identity);
+        let name = Hash::of_value("assay import task", &(identity, &stated));
         let mut sources = Vec::new();
         for file in files {
             consume_budget().await;
@@ -95,7 +97,7 @@ impl Task {
                     .map_err(|why| Cause::Conflict.because(format!("{name}: {why}")))?,
             );
         }
-        Ok(Self { api, upload, name, work, cutting, sources })
+        Ok(Self { api, upload, name, work, cutting, sources, stated: stated.into_iter().collect() })
     }
 
     /// Returns the reply's last line.
@@ -191,10 +193,12 @@ impl Task {
         let input_file = |file| {
             let updates = updates.clone();
             let warnings = warnings.clone();
-            downloads.input_file(file).with_checksum(checksums).on_warning(move |warning| {
-                warnings.lock().unwrap().push(warning.clone());
-                _ = updates.blocking_send(Imported::Warning(warning));
-            })
+            downloads.input_file(file).held_to(self.stated.get(&file)).with_checksum(checksums).on_warning(
+                move |warning| {
+                    warnings.lock().unwrap().push(warning.clone());
+                    _ = updates.blocking_send(Imported::Warning(warning));
+                },
+            )
         };
         let files: Vec<_> = (0..downloads.sources().len()).map(input_file).collect();
         let (cut, mut parts) = mpsc::channel(1);
