@@ -14,7 +14,10 @@ use assay_commitment::{NodeId, SecretKey};
 use assay_limits::WireBytes;
 use assay_protocol::{ADDRESSES_MAX, Peer};
 use axum::body::Body;
-use futures::{TryFutureExt, TryStreamExt, future::BoxFuture};
+use futures::{
+    FutureExt, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, select_ok},
+};
 use hyper::{Request, Response, StatusCode, Uri, header};
 use hyper_util::{
     client::legacy::{self, connect::Connected},
@@ -23,13 +26,13 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncBufRead, AsyncReadExt, BufReader},
-    net::TcpSocket,
+    net::{TcpSocket, lookup_host},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::io::StreamReader;
 
 use crate::{
-    ALPN, Error, OwnIncarnation, Stream,
+    ALPN, Error, OwnIncarnation, Proxies, Stream,
     error::with_causes,
     incarnation,
     params::HEADER_TIMEOUT,
@@ -69,6 +72,8 @@ pub struct ClientOptions {
     pub read_buffer_bytes: usize,
     /// Is given each socket before it connects.
     pub prepare_socket: Option<Arc<PrepareSocket>>,
+    /// Further ways to the servers, for a node on a network that is not the operator's.
+    pub proxies: Option<Proxies>,
 }
 
 type PrepareSocket = dyn Fn(&TcpSocket) -> io::Result<()> + Send + Sync;
@@ -80,6 +85,7 @@ impl Client {
             identity: Identity::new(key),
             options,
             addresses: Arc::default(),
+            named: Arc::default(),
             can_wait: false,
         })
     }
@@ -160,12 +166,17 @@ impl Client {
 
     /// Looks up a `NAME:PORT`, and finds out which key answers there. That says nothing of whether to trust it.
     pub async fn identify(&self, name: &str) -> io::Result<Peer> {
-        let addresses: Vec<_> = tokio::net::lookup_host(name).await?.take(ADDRESSES_MAX).collect();
-        let (address, Dialled(connection)) = self.dialler.dial_first(None, addresses).await?;
+        let by_address = async {
+            let addresses = lookup_host(name).await?.take(ADDRESSES_MAX).collect();
+            self.dialler.dial_first(None, addresses, None).await
+        };
+        let by_name = self.dialler.dial_first(None, Vec::new(), Some(name.into()));
+        let (address, Dialled(connection)) = select_ok([by_name.boxed(), by_address.boxed()]).await?.0;
         let keys = connection.inner().get_ref().1.peer_certificates();
         let id =
             keys.and_then(|keys| node_of(keys.first()?)).expect("the handshake has checked that it is a key");
-        Ok(Peer::open(id, vec![address]))
+        *self.dialler.named.lock().unwrap() = Some((id, name.into()));
+        Ok(Peer::open(id, address.into_iter().collect()))
     }
 
     /// Opens a stream to the [`StreamListener`](crate::StreamListener) at this path. It has its connection to itself.
@@ -214,6 +225,8 @@ struct Dialler {
     options: ClientOptions,
     /// Where each server was last said to be.
     addresses: Arc<Mutex<HashMap<NodeId, Vec<SocketAddr>>>>,
+    /// The last server that was identified, and its name. Behind a proxy, only the proxy may be able to look that up.
+    named: Arc<Mutex<Option<(NodeId, String)>>>,
     can_wait: bool,
 }
 
@@ -221,25 +234,45 @@ impl Dialler {
     async fn dial(self, uri: Uri) -> io::Result<Dialled> {
         let node: NodeId = uri.host().and_then(|host| host.parse().ok()).expect("`send` names a key");
         let addresses = self.addresses.lock().unwrap().get(&node).cloned().unwrap_or_default();
-        Ok(self.dial_first(Some(node), addresses).await?.1)
+        let name = self.named.lock().unwrap().clone().filter(|it| it.0 == node).map(|it| it.1);
+        Ok(self.dial_first(Some(node), addresses, name).await?.1)
     }
 
-    /// Dials all of a server's addresses at once, and keeps the first that proves the expected key, or with `None` any.
+    /// Dials all of a server's addresses at once, directly and through any proxy, and keeps the first that proves the expected
+    /// key, or with `None` any. Only a proxy is given the `name`.
     async fn dial_first(
         &self,
         node: Option<NodeId>,
         addresses: Vec<SocketAddr>,
-    ) -> io::Result<(SocketAddr, Dialled)> {
-        if addresses.is_empty() {
+        name: Option<String>,
+    ) -> io::Result<(Option<SocketAddr>, Dialled)> {
+        let handshake = move |socket| self.handshake(node, socket);
+        let direct = addresses.iter().map(|&address| {
+            self.connect(address).and_then(handshake).map_ok(move |it| (Some(address), it)).boxed()
+        });
+        let servers = addresses.iter().map(|&it| (Some(it), it.to_string())).chain(name.map(|it| (None, it)));
+        let tunnelled = servers.filter_map(|(address, server)| {
+            let tunnel = self.options.proxies.as_ref()?.tunnel_to(server)?;
+            let opening = tunnel.open(|proxy| self.connect_by_name(proxy), handshake);
+            Some(opening.map_ok(move |it| (address, it)).boxed())
+        });
+        let dials: Vec<_> = direct.chain(tunnelled).collect();
+        if dials.is_empty() {
             return Err(io::Error::other("it has no known address"));
         }
-        let dials = addresses
-            .into_iter()
-            .map(|address| Box::pin(self.dial_at(node, address).map_ok(move |it| (address, it))));
-        Ok(tokio::time::timeout(HEADER_TIMEOUT, futures::future::select_ok(dials)).await??.0)
+        Ok(tokio::time::timeout(HEADER_TIMEOUT, select_ok(dials)).await??.0)
     }
 
-    async fn dial_at(&self, node: Option<NodeId>, address: SocketAddr) -> io::Result<Dialled> {
+    async fn connect_by_name(&self, name: String) -> io::Result<CountedSocket> {
+        let dials: Vec<_> =
+            lookup_host(name).await?.take(ADDRESSES_MAX).map(|it| self.connect(it).boxed()).collect();
+        if dials.is_empty() {
+            return Err(io::Error::other("it has no address"));
+        }
+        Ok(select_ok(dials).await?.0)
+    }
+
+    async fn connect(&self, address: SocketAddr) -> io::Result<CountedSocket> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if let Some(bytes) = self.options.receive_window_bytes {
             socket.set_recv_buffer_size(bytes)?;
@@ -253,8 +286,11 @@ impl Dialler {
         }
         let socket = socket.connect(address).await?;
         tune(&socket)?;
-        let counted = CountedSocket::new(socket, self.options.wire.clone());
-        let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), counted);
+        Ok(CountedSocket::new(socket, self.options.wire.clone()))
+    }
+
+    async fn handshake(&self, node: Option<NodeId>, socket: CountedSocket) -> io::Result<Dialled> {
+        let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), socket);
         let mut config = self.identity.client_config_expecting(node, ALPN);
         if self.can_wait {
             config.alpn_protocols.push(shedding::CAN_WAIT.to_vec());

@@ -17,6 +17,7 @@ mod incarnation;
 mod message;
 mod multiplex;
 mod params;
+mod proxy;
 mod server;
 mod shedding;
 mod socket;
@@ -34,6 +35,7 @@ pub use frame::{
 pub use incarnation::{OwnIncarnation, incarnation_of};
 pub use message::{Later, Postcard};
 pub use multiplex::{ANSWER_WINDOW_BYTES, Multiplexed, serve_multiplexed};
+pub use proxy::Proxies;
 pub use server::{Caller, NodeRoutes, RequestLimiter, Server, StartError, Tls, only_for};
 pub use stream::{Stream, StreamListener, upgrade};
 pub use watched::{PeerWatch, Watched};

@@ -1,7 +1,7 @@
 //! What all of assay's clients of web servers do alike.
 //!
 //! Each begins with [`builder`], and keeps a [`Pause`] for each server. Nodes reach each other by `assay-https` instead,
-//! which uses no proxy.
+//! to which a worker gives the same proxies, as [`tunnels`].
 
 #![warn(missing_docs)]
 
@@ -9,7 +9,7 @@ mod pause;
 mod proxies;
 
 pub use pause::Pause;
-pub use proxies::Traffic;
+pub use proxies::{Traffic, proxy_variables, tunnels};
 
 /// Some servers refuse a client that does not say who it is.
 pub const USER_AGENT: &str = concat!("assay/", env!("CARGO_PKG_VERSION"));

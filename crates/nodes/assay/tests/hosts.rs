@@ -131,3 +131,8 @@ fn the_ledger_has_room_whatever_fills_the_disk_that_it_shares_with_the_store() {
 fn a_full_disk_delays_the_ledger_and_stops_no_coordinator() {
     play("ledger-disk.sh");
 }
+
+#[test]
+fn a_volunteer_works_through_an_offices_proxy_or_is_told_what_is_wrong_with_it() {
+    play("office.sh");
+}

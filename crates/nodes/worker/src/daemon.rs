@@ -85,6 +85,9 @@ struct Daemon {
     /// The first request to stop begins the hand-over, and the second ends it.
     stop_requests: u32,
     blocked: Option<Blocked>,
+    /// The last invitation that the grid admitted. It is taken up again if the grid refuses the next.
+    admitted: Option<Invitation>,
+    new_code_refused: Option<String>,
     /// The last worker, while its kernels may still run.
     closed: Option<Closed>,
     new_key: NewKey,
@@ -225,6 +228,8 @@ impl Daemon {
             signals: StopSignals::listen()?,
             stop_requests: 0,
             blocked: None,
+            admitted: None,
+            new_code_refused: None,
             closed: None,
             new_key: NewKey::default(),
             progress_log: ProgressLog::new(),
@@ -236,6 +241,7 @@ impl Daemon {
     async fn connect_while_allowed(&mut self, configure: Configure<'_>) -> anyhow::Result<()> {
         let mut has_new_key_for = None;
         while let Some(invitation) = self.wait_until_allowed().await {
+            self.new_code_refused.take_if(|_| self.admitted.as_ref() != Some(&invitation));
             let mut config = configure(invitation.clone(), &self.settings)?;
             let is_key_chosen = config.key.is_some();
             let may_take_new_key = !is_key_chosen && has_new_key_for.as_ref() != Some(&invitation);
@@ -248,6 +254,7 @@ impl Daemon {
                 .is_err_and(|it| matches!(it.downcast_ref(), Some(assay_runner::JoinError::TurnedAway(_))));
             let sharing = outcome.as_ref().err().and_then(|it| self.new_key.after(it, is_key_chosen));
             let mut discards_key = false;
+            self.admitted.take_if(|it| is_turned_away && *it == invitation);
             let goes_on = match (sharing, outcome) {
                 (Some(Sharing::TriesNewKey), _) => {
                     tracing::warn!("{}. It tries a new key", assay_protocol::KEY_IN_USE);
@@ -262,6 +269,9 @@ impl Daemon {
                     tracing::info!("{error:#}. The worker takes a new key");
                     (discards_key, has_new_key_for) = (true, Some(invitation));
                     Ok(())
+                }
+                (None, Err(error)) if is_turned_away && self.admitted.is_some() => {
+                    self.take_earlier_code(&error)
                 }
                 (None, Err(error)) if self.options.keep_running => {
                     let is_broken = matches!(error.downcast_ref(), Some(assay_runner::JoinError::Broken(_)));
@@ -290,6 +300,14 @@ impl Daemon {
             }
         }
         Ok(())
+    }
+
+    fn take_earlier_code(&mut self, refusal: &anyhow::Error) -> anyhow::Result<()> {
+        let why = format!("The new code was not taken, and the earlier one stays: {refusal:#}");
+        tracing::warn!("{why}");
+        self.new_code_refused = Some(why);
+        let saved = self.admitted.iter().try_for_each(|earlier| self.folder.save_invitation(earlier));
+        saved.context("cannot save the earlier invitation")
     }
 
     /// Returns the invitation to connect with, or `None` when told to stop.
@@ -395,6 +413,9 @@ impl Daemon {
             && self.folder.invitation().is_none_or(|saved| saved == *invitation)
         {
             let (status, data_budget) = self.observe(worker)?;
+            if status.offline.is_none() {
+                self.admitted = Some(invitation.clone());
+            }
             let state = self.reason_to_pause(data_budget).unwrap_or(WorkerState::Running);
             let has_drained = draining_since.is_some_and(|since| self.has_drained(&status, since));
             match state {
@@ -501,11 +522,13 @@ impl Daemon {
             id: Some(worker.id()),
             jobs,
             update: self.updater.describe(),
+            proxy_trouble: status.offline.as_ref().and_then(|_| worker.proxy_trouble()),
             ..StatusReport::new(state, self.settings, month, Some(status))
         });
     }
 
     fn send(&mut self, report: StatusReport) {
+        let report = StatusReport { new_code_refused: self.new_code_refused.clone(), ..report };
         self.progress_log.update(&report);
         if self.options.has_page {
             self.info.learn_project(&report);

@@ -73,17 +73,21 @@ impl ProgressLog {
         }
     }
 
-    fn advise(&mut self, StatusReport { status, id, .. }: &StatusReport) {
-        match &status.offline {
-            Some(why) if id.is_some() && status.incompatible.is_none() => {
+    fn advise(&mut self, report: &StatusReport) {
+        match report.last_try() {
+            Some(why) => {
                 if self.advise_at.take_if(|at| *at <= Instant::now()).is_some() {
-                    tracing::warn!(
-                        "cannot reach the grid ({why}). Still trying. If your connection works, the grid may be \
-                         down or the invitation out of date: ask its operator"
-                    );
+                    let advice = match report.proxy_trouble {
+                        Some(_) => "Check https_proxy, or show this to whoever runs your network",
+                        None => {
+                            "If your network needs a proxy, name it in https_proxy. Otherwise the grid may be down or \
+                             the invitation out of date: ask its operator"
+                        }
+                    };
+                    tracing::warn!("cannot reach the grid: {why}. Still trying. {advice}");
                 }
             }
-            _ => self.advise_at = None,
+            None => self.advise_at = None,
         }
     }
 }

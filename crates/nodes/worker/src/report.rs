@@ -33,6 +33,12 @@ pub struct StatusReport {
     /// What is being done about it, if this release is too old for the grid.
     #[serde(default)]
     pub update: Option<String>,
+    /// Why the proxy does not lead to the grid, while nothing else does either.
+    #[serde(default)]
+    pub proxy_trouble: Option<String>,
+    /// Why the grid refused a code that was given while an earlier one worked.
+    #[serde(default)]
+    pub new_code_refused: Option<String>,
     #[serde(flatten)]
     pub status: RunnerStatus,
 }
@@ -86,14 +92,20 @@ impl StatusReport {
             credit: None,
             is_credit_current: false,
             update: None,
+            proxy_trouble: None,
+            new_code_refused: None,
             status,
         }
     }
 
     /// Why the last try to reach the grid failed. It is often a library's text, so the summary leaves it out.
-    pub fn last_try(&self) -> Option<&str> {
+    pub fn last_try(&self) -> Option<String> {
         let is_trying = self.state == WorkerState::Running && self.status.incompatible.is_none();
-        self.status.offline.as_deref().filter(|_| is_trying)
+        let why = self.status.offline.as_ref().filter(|_| is_trying)?;
+        Some(match &self.proxy_trouble {
+            Some(trouble) if !why.contains(trouble) => format!("{trouble} ({why})"),
+            _ => why.clone(),
+        })
     }
 
     /// Whether another invitation is what it lacks. None lifts a suspension, or mends the PC. A coordinator gives its
@@ -171,14 +183,24 @@ impl fmt::Display for StatusReport {
             writeln!(f, "last try {why}")?;
         }
         self.jobs.iter().try_for_each(|job| write!(f, "{job}"))?;
-        if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
+        if let Some(why) = &self.new_code_refused {
+            writeln!(f, "new code {why}")?;
+        }
+        if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..])
+            && *release != self.release
+        {
             writeln!(
                 f,
                 "release  the grid runs assay {release}; this one cannot take its jobs of {program}"
             )?;
         }
         if let Some(update) = &self.update {
-            writeln!(f, "update   {update}")?;
+            let advice = if self.settings.allow_updates {
+                ""
+            } else {
+                ", with `assay worker set --allow-updates yes`"
+            };
+            writeln!(f, "update   {update}{advice}")?;
         }
         self.write_credit(f)?;
         if let Some(id) = self.id {

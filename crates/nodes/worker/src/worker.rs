@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_https::{Asker, Client, ClientOptions};
+use assay_https::{Asker, Client, ClientOptions, Proxies};
 use assay_limits::{LinkDirection, RateLimiter, WireBytes};
 use assay_p2p::Endpoint;
 use assay_program::Catalog;
@@ -133,6 +133,7 @@ pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
     https: Client,
+    proxies: Proxies,
     wire: Arc<WireBytes>,
     up: RateLimiter,
     down: RateLimiter,
@@ -153,7 +154,9 @@ impl Worker {
         let endpoint = open_endpoint(&network, config.bind.is_some(), &key).map_err(Error::Network)?;
         let wire = network.wire;
         let receive_window_bytes = config.download.bytes_per_second().map(|_| network.stream_window_bytes);
+        let proxies = Proxies::new(assay_web_client::tunnels(), assay_web_client::USER_AGENT);
         let options = ClientOptions {
+            proxies: Some(proxies.clone()),
             wire: wire.clone(),
             receive_window_bytes,
             unsent_bytes_max: Some(UNSENT_BYTES_MAX),
@@ -186,6 +189,7 @@ impl Worker {
             runner: Runner::start(setup).await.map_err(unusable)?,
             endpoint,
             https,
+            proxies,
             wire,
             up,
             down,
@@ -207,6 +211,11 @@ impl Worker {
     pub fn status(&self) -> RunnerStatus {
         let (sent_bytes, received_bytes) = (self.wire.sent(), self.wire.received());
         RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
+    }
+
+    /// Why its last try through a proxy failed, if it did.
+    pub(crate) fn proxy_trouble(&self) -> Option<String> {
+        self.proxies.trouble()
     }
 
     /// Makes its transfers wait once all its traffic has reached this count.

@@ -57,6 +57,7 @@ function show(status) {
   showIf("later-choices", !isNew);
   showIf("join", status.wants_invitation || wantsNewCode);
   showIf("code-is-no-cure", status.state === "blocked" && !status.wants_invitation);
+  showIf("keep-code", !status.wants_invitation);
   showIf("change-code", byId("join").hidden);
   showIf("now", !isNew);
   showIf("figures", !isNew);
@@ -66,6 +67,8 @@ function show(status) {
   showMonth(status.month);
   limits.show({ ...status.settings, starts_at_login: status.starts_at_login });
   say("pc-cores", `of ${status.pc_cores}`);
+  // A command may have set more, and the form must stay valid as it is.
+  byId("limits").cores.max = Math.max(status.pc_cores, status.settings.cores);
   say("release", status.release);
 }
 
@@ -87,7 +90,8 @@ function showActivity(status) {
   showIf("resume", state === "paused");
   showIf("pause-now", state === "paused" && jobs.length > 0);
   say("last-try", status.last_try ? `Last try: ${status.last_try}` : "");
-  say("update", capitalized(status.update ?? ""));
+  say("update", status.update ? `${capitalized(status.update)}${status.settings.allow_updates ? "" : ", under Limits below"}.` : "");
+  say("new-code-refused", status.new_code_refused ?? "");
   byId("jobs").replaceChildren(...jobs.map(describeJob));
   const totals = `${count(status.finished, "task")} done since it connected. Job data takes ${size(status.disk_bytes)} of your disk.`;
   const { cores } = status.settings;
@@ -159,6 +163,11 @@ handle("change-code", "click", "join-error", () => {
   wantsNewCode = true;
   showIf("join", true);
   byId("code").focus();
+});
+
+handle("keep-code", "click", "join-error", () => {
+  [byId("code").value, wantsNewCode] = ["", false];
+  showIf("join", false);
 });
 
 handle("join", "submit", "join-error", async () => {

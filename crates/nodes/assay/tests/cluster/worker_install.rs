@@ -100,12 +100,18 @@ fn an_installed_worker_starts_at_login_after_the_download_is_deleted_and_uninsta
 fn under_systemd_the_worker_is_installed_as_a_user_unit() {
     let (user, dir) = (User::new(true), tempfile::tempdir().unwrap());
     let dir = dir.path().join("Ann 100% $HOME");
-    let worker =
-        |verb| user.runs(command(env!("CARGO_BIN_EXE_assay"), &["worker", verb, "--dir"], &dir)).unwrap();
+    let worker = |verb| {
+        let mut worker = command(env!("CARGO_BIN_EXE_assay"), &["worker", verb, "--dir"], &dir);
+        worker.env("HTTPS_PROXY", "http://ann:a%40$b@127.0.0.1:3128");
+        user.runs(worker).unwrap()
+    };
     worker("install");
     worker("stop");
     let unit = user.path("config/systemd/user/assay-worker.service");
     assert!(fs::read_to_string(&unit).unwrap().contains("Ann 100%% $$HOME\"\n"));
+    assert!(
+        fs::read_to_string(&unit).unwrap().contains("\"https_proxy=http://ann:a%%40$b@127.0.0.1:3128\"\n")
+    );
     // This also checks that the unit's program exists.
     user.runs(command("systemd-analyze", &["verify"], &unit)).unwrap();
 

@@ -284,3 +284,42 @@ fn while_the_grid_is_down_the_headline_is_plain_and_the_error_is_below_it_as_in_
     let status = pc.tell("status").unwrap();
     assert!(status.contains("Trying to reach the grid\nlast try "), "{status}");
 }
+
+#[test]
+fn a_refused_code_leaves_the_working_one_in_place_and_the_form_can_be_cancelled() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let expired = cluster.command(["invitation", "create", "bob", "--expires-in", "1s"]).succeed().unwrap();
+    let pc = Pc::join(&cluster, "ann", "worker run --keep-running");
+    thread::sleep(std::time::Duration::from_secs(2));
+    let script = format!(
+        "const [change, keep, form] = ['change-code', 'keep-code', 'join'].map((id) => document.getElementById(id));
+         await says('waiting for work');
+         change.click(), keep.click();
+         const isCancelled = form.hidden;
+         await until(() => !change.hidden);
+         change.click(), type(code, '{}'), form.querySelector('button').click();
+         await says('the earlier one stays'), await says('has expired'), await says('waiting for work');
+         await says('Your account is ann');
+         type(limits.cores, '1024');
+         return [isCancelled, limits.cores.validity.rangeOverflow];",
+        expired.trim()
+    );
+    assert_eq!(drive(&link(&pc), &script), json!([true, true]));
+}
+
+#[test]
+fn the_volunteers_program_is_not_told_to_update_by_a_lab_grid_of_its_own_release() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
+    let dir = cluster.dir().join("ann");
+    let mut run = Command::new(env!("CARGO_BIN_EXE_assay-worker"));
+    run.args(["worker", "run", "--invitation", invitation.trim(), "--dir"]).arg(&dir);
+    let pc = Pc { dir, process: assay_lab::Process::spawn(&mut run).unwrap() };
+    pc.await_status(|status| status["missing_programs"][0].is_object());
+    let status = pc.tell("status").unwrap();
+    assert!(
+        !status.lines().any(|line| line.starts_with("release") || line.starts_with("update")),
+        "{status}"
+    );
+    assert_eq!(drive(&link(&pc), "await says('waiting for work'); return update.textContent;"), "");
+}

@@ -9,12 +9,16 @@ const LABEL: &str = "org.assay.worker";
 pub fn enable(program: &str, dir: &str) -> io::Result<()> {
     let arguments = [program, "worker", "run", "--keep-running", "--dir", dir].map(string).concat();
     let (label, log) = (string(LABEL), string(&format!("{dir}/worker.log")));
+    // An agent does not inherit the variables of the shell that installed it.
+    let variable = |(name, value): (_, String)| format!("<key>{name}</key>{}", string(&value));
+    let environment: String = assay_web_client::proxy_variables().map(variable).collect();
     let plist = format!(
         r#"<?xml version="1.0" encoding="UTF-8"?>
 <!DOCTYPE plist PUBLIC "-//Apple//DTD PLIST 1.0//EN" "http://www.apple.com/DTDs/PropertyList-1.0.dtd">
 <plist version="1.0"><dict>
   <key>Label</key>{label}
   <key>ProgramArguments</key><array>{arguments}</array>
+  <key>EnvironmentVariables</key><dict>{environment}</dict>
   <key>RunAtLoad</key><true/>
   <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
   <key>ThrottleInterval</key><integer>60</integer>

@@ -2,6 +2,8 @@
 
 use std::{fs, io, path::PathBuf, process::Command};
 
+use assay_web_client::proxy_variables;
+
 use crate::folder::{save, unless_absent};
 
 const UNIT: &str = "assay-worker.service";
@@ -11,7 +13,7 @@ pub fn enable(program: &str, dir: &str) -> io::Result<()> {
     if systemctl(&["show-environment"]).is_err() {
         return save(&desktop_file()?, desktop_entry(program, dir).as_bytes(), true);
     }
-    save(&unit_file()?, unit(program, dir).as_bytes(), true)?;
+    save(&unit_file()?, unit(program, dir, proxy_variables()).as_bytes(), true)?;
     let enabled = systemctl(&["daemon-reload"]).and_then(|()| systemctl(&["enable", UNIT]));
     enabled.inspect_err(|_| drop(disable()))
 }
@@ -40,12 +42,17 @@ pub fn start() -> bool {
     unit_file().is_ok_and(|file| file.exists()) && systemctl(&["start", UNIT]).is_ok()
 }
 
-fn unit(program: &str, dir: &str) -> String {
-    // systemd expands no variable in the program's name, so a dollar sign there must not be doubled.
-    let (program, dir) = (unit_argument(program).replace("$$", "$"), unit_argument(dir));
+/// A service does not inherit the `variables` of the shell that installed it.
+fn unit(program: &str, dir: &str, variables: impl Iterator<Item = (&'static str, String)>) -> String {
+    // systemd expands no variable in the program's name or in an assignment, so a dollar sign there must not be doubled.
+    let literal = |text: &str| unit_argument(text).replace("$$", "$");
+    let (program, dir) = (literal(program), unit_argument(dir));
+    let assign =
+        |(name, value)| format!("Environment={}\n", literal(&format!("{name}={value}")).replace('\n', r"\n"));
+    let environment: String = variables.map(assign).collect();
     format!(
         "[Unit]\nDescription=assay worker, which lends this PC to a research grid\n\n\
-         [Service]\nExecStart={program} worker run --keep-running --dir {dir}\nRestart=on-failure\nRestartSec=60\n\n\
+         [Service]\nExecStart={program} worker run --keep-running --dir {dir}\n{environment}Restart=on-failure\nRestartSec=60\n\n\
          [Install]\nWantedBy=default.target\n"
     )
 }

@@ -81,7 +81,7 @@ async fn status(State(api): State<PageApi>) -> Json<PageStatus> {
     report.settings = api.folder.saved_settings().ok().flatten().unwrap_or(report.settings);
     api.info.refresh_in_background(&report);
     Json(PageStatus {
-        last_try: report.last_try().map(str::to_owned),
+        last_try: report.last_try(),
         wants_invitation: report.wants_invitation(),
         report: api.info.complete(report),
         starts_at_login: autostart::is_enabled(&api.folder),

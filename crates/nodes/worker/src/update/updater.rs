@@ -60,7 +60,7 @@ impl Updater {
         }
         self.limiter.set_bytes_per_second(settings.download.bytes_per_second());
         self.step = match std::mem::replace(&mut self.step, UpdateStep::NotNeeded) {
-            _ if !is_too_old && status.missing_programs.is_empty() => UpdateStep::NotNeeded,
+            _ if !is_too_old && !lacks_newer_programs(status) => UpdateStep::NotNeeded,
             _ if !settings.allow_updates => UpdateStep::NotAllowed,
             UpdateStep::Fetching(mut task) => match (&mut task).now_or_never() {
                 None => UpdateStep::Fetching(task),
@@ -106,7 +106,9 @@ impl Updater {
     pub fn describe(&self) -> Option<String> {
         Some(match &self.step {
             UpdateStep::NotNeeded => return None,
-            UpdateStep::NotAllowed => "It may not update itself. Install a newer release, or allow updates with `assay worker set --allow-updates yes`".into(),
+            UpdateStep::NotAllowed => {
+                "The project needs a newer release, and assay may not update itself. Install that release, or allow updates".into()
+            },
             UpdateStep::Fetching(_) => "Getting a newer release".into(),
             UpdateStep::Waiting => {
                 let why = self.failure.as_deref().unwrap_or("the last download was interrupted");
@@ -128,4 +130,12 @@ impl Updater {
         self.failure = Some(format!("{:#}", error.into()));
         UpdateStep::Waiting
     }
+}
+
+/// Only a newer release can bring a program that this one lacks. A grid of the same release may have more of them, if it was
+/// built with the lab.
+fn lacks_newer_programs(status: &RunnerStatus) -> bool {
+    let version = |release: &str| Version::parse(release).ok();
+    !status.missing_programs.is_empty()
+        && status.grid_release.as_deref().and_then(version) > version(&assay_runner::release())
 }
