@@ -131,6 +131,7 @@ A limit was also often written into the documents where a few lines would have m
 | [damaged-snapshot-blocks-catch-up](damaged-snapshot-blocks-catch-up.md) | A running coordinator never noticed damage to its snapshot |
 | [damaged-stamp-looks-newer](damaged-stamp-looks-newer.md) | A damaged `FORMAT` file passed for a later release's |
 | [dashboard-calls-stale-fleet-live](dashboard-calls-stale-fleet-live.md) | After a leader died, the dashboard called an empty fleet live |
+| [dashboard-hides-rows-and-outages](dashboard-hides-rows-and-outages.md) | The dashboard's lists ended in silence, and a dead coordinator stayed "ready" |
 | [dashboard-shows-wrong-job](dashboard-shows-wrong-job.md) | The dashboard showed another job, and wrong states |
 | [dataset-and-files-other-root](dataset-and-files-other-root.md) | A pipeline on a dataset and more files did not give the root of its files |
 | [dataset-changes-pipeline-answer](dataset-changes-pipeline-answer.md) | A pipeline answered differently for a dataset than for its files |
@@ -792,7 +793,9 @@ A limit was also often written into the documents where a few lines would have m
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
 | [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |
 | [worker-deletes-own-files](worker-deletes-own-files.md) | The worker deleted its owner's files in a folder that was in use |
+| [worker-ignores-proxy](worker-ignores-proxy.md) | A worker behind a proxy blamed the grid |
 | [worker-page-misleads](worker-page-misleads.md) | The worker's page asked a suspended PC for a code, and had TLS errors in its headline |
+| [worker-told-to-update-in-vain](worker-told-to-update-in-vain.md) | A worker was told to update to its own release, and lost a working code to an expired one |
 | [write-waits-on-dropped-connections](write-waits-on-dropped-connections.md) | A write waited on a dropped connection |
 | [wrong-sample-after-fan-in](wrong-sample-after-fan-in.md) | A later stage by sample was given other samples' records |
 | [zip-name-hides-reads](zip-name-hides-reads.md) | One flipped bit in a zip's directory left a member's reads out |

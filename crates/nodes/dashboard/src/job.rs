@@ -11,10 +11,12 @@ use assay_ledger::{
 };
 use assay_scheduler::{JobActivity, TASK_RANGES, task_range};
 use serde::Serialize;
+use serde_json::Value;
 
 use crate::{Timeline, conviction::ConvictionView};
 
 const TAINTS_MAX: usize = 12;
+const SETTINGS_CHARS_MAX: usize = 300;
 
 /// All that the dashboard shows of one job. It is the reply to `/v1/jobs/ID/view`.
 #[derive(Serialize)]
@@ -52,6 +54,8 @@ struct StageView {
     tasks: u32,
     edge: Edge,
     proven_by: String,
+    /// What a user's pipeline tells this stage's code.
+    settings: Option<String>,
     #[serde(flatten)]
     counts: StageCounts,
     /// Runs of every kind that are under way.
@@ -104,11 +108,13 @@ impl JobView {
         let mut tasks = job
             .tasks()
             .map(|(id, task)| if job.is_proven_by_next(id.stage) { Cell::Proven } else { Cell::of(task) });
+        let params: Value = serde_json::from_str(&job.pipeline.program.params).unwrap_or_default();
         let stage = |(at, (stage, counts)): (usize, (&Stage, StageCounts))| StageView {
             name: stage.name.clone(),
             tasks: stage.tasks,
             edge: stage.edge,
             proven_by: StageProof::describe(stage.proof_method),
+            settings: stage_settings(&params["kernels"][at]),
             counts,
             running: live(at).running,
             cells: match job.ending {
@@ -148,6 +154,18 @@ impl JobView {
             wrong_results: ledger.convictions().iter().filter(|it| it.lie.body.job == job.id).count(),
         }
     }
+}
+
+/// A command's arguments, or else a kernel's parameters.
+fn stage_settings(kernel: &Value) -> Option<String> {
+    let text = match kernel["command"]["arguments"].as_array() {
+        Some(arguments) => arguments.iter().filter_map(Value::as_str).collect::<Vec<_>>().join(" "),
+        None => kernel["params"].as_str()?.to_owned(),
+    };
+    Some(match text.char_indices().nth(SETTINGS_CHARS_MAX) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text,
+    })
 }
 
 fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {

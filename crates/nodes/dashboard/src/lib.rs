@@ -9,6 +9,7 @@
 mod conviction;
 mod job;
 mod limits;
+mod list;
 mod overview;
 mod page;
 mod task_times;
@@ -16,6 +17,6 @@ mod timeline;
 
 pub use job::JobView;
 pub use limits::limit_of_wait;
-pub use overview::Overview;
+pub use overview::{Overview, OverviewQuery};
 pub use page::page;
 pub use timeline::{Timeline, Timelines};

@@ -2,28 +2,47 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use assay_api::Dataset;
 use assay_dataflow::JobId;
 use assay_ledger::{Ending, Job, Ledger, Phase, UnixTime};
 use assay_scheduler::JobActivity;
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{conviction::ConvictionView, job::work_done_percent};
+use crate::{conviction::ConvictionView, job::work_done_percent, list::ListPage};
 
-const JOBS_MAX: usize = 30;
 const LEADERS_MAX: usize = 8;
 const CONVICTIONS_MAX: usize = 6;
 
-/// The dashboard's sidebar: recent jobs, the leaderboard and recent convictions. It is the reply to `/v1/overview`.
+/// The dashboard's sidebar: jobs, datasets, the leaderboard and recent convictions. It is the reply to `/v1/overview`.
 #[derive(Serialize)]
 pub struct Overview {
     /// Unfinished jobs first, then the newest.
-    jobs: Vec<JobRow>,
-    jobs_total: usize,
+    jobs: ListPage<JobRow>,
+    /// The job to show if none is chosen, whatever the search.
+    first_job: Option<JobId>,
+    /// The largest first.
+    datasets: ListPage<DatasetRow>,
     leaders: Vec<LeaderboardRow>,
     /// The newest first.
     convictions: Vec<ConvictionView>,
     convictions_total: usize,
+}
+
+/// Which rows of the lists to show.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct OverviewQuery {
+    find: String,
+    jobs_from: usize,
+    datasets_from: usize,
+}
+
+#[derive(Serialize)]
+struct DatasetRow {
+    #[serde(flatten)]
+    dataset: Dataset,
+    job_name: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -49,18 +68,30 @@ struct LeaderboardRow {
 
 impl Overview {
     /// Summarizes the ledger. `activities` are the leader's latest reports on the running jobs.
-    pub fn of(ledger: &Ledger, activities: &BTreeMap<JobId, JobActivity>) -> Self {
-        let jobs = ledger
-            .jobs()
-            .k_smallest_relaxed_by_key(JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
+    pub fn of(
+        ledger: &Ledger,
+        activities: &BTreeMap<JobId, JobActivity>,
+        mut datasets: Vec<Dataset>,
+        query: &OverviewQuery,
+    ) -> Self {
+        let mut jobs: Vec<_> = ledger.jobs().collect();
+        jobs.sort_by_key(|job| (job.ending.is_some(), Reverse(job.number)));
+        datasets.sort_by_key(|dataset| Reverse(dataset.bytes));
+        let named = |dataset: Dataset| DatasetRow {
+            job_name: ledger.job(dataset.job).and_then(|job| job.name.clone()),
+            dataset,
+        };
+        let datasets = datasets.into_iter().map(named).collect();
         let accounts = ledger.members().accounts().map(|(_, account)| account);
         let credited = accounts.filter(|account| account.points > 0 && !account.suspended);
         let leaders = credited
             .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.points), &account.name));
         let convictions = 0..ledger.convictions().len();
         Self {
-            jobs: jobs.map(|job| JobRow::of(job, activities.get(&job.id))).collect(),
-            jobs_total: ledger.jobs().count(),
+            first_job: jobs.first().map(|job| job.id),
+            jobs: ListPage::of(jobs, &query.find, job_text, query.jobs_from)
+                .map(|job| JobRow::of(job, activities.get(&job.id))),
+            datasets: ListPage::of(datasets, &query.find, DatasetRow::text, query.datasets_from),
             leaders: leaders
                 .map(|it| LeaderboardRow {
                     account: it.name.clone(),
@@ -76,6 +107,20 @@ impl Overview {
                 .map(|at| ConvictionView::of(ledger, at))
                 .collect(),
         }
+    }
+}
+
+/// What a search finds a job by.
+fn job_text(job: &&Job) -> String {
+    let state = if job.is_deleted { "deleted".into() } else { format!("{:?}", job.phase) };
+    format!("{} {} {} {state}", job.id, job.name.as_deref().unwrap_or_default(), job.owner_name())
+}
+
+impl DatasetRow {
+    fn text(&self) -> String {
+        let Dataset { id, owner, input, .. } = &self.dataset;
+        let [name, file] = [&self.job_name, &input.first_file].map(|it| it.as_deref().unwrap_or_default());
+        format!("dataset:{id} {name} {file} {owner}")
     }
 }
 

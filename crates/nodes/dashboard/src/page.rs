@@ -3,14 +3,18 @@
 use assay_api::web_page::{self, ConnectTo};
 use axum::Router;
 
+const INDEX: &str = include_str!("../web/index.html");
 const FILES: &[(&str, &str)] = &[
-    ("/dashboard", include_str!("../web/index.html")),
+    ("/dashboard", INDEX),
+    ("/dashboard/", INDEX),
     ("/dashboard/logo.svg", web_page::LOGO),
     ("/dashboard/style.css", include_str!("../web/style.css")),
     ("/dashboard/main.js", include_str!("../web/main.js")),
     ("/dashboard/api.js", include_str!("../web/api.js")),
     ("/dashboard/dom.js", include_str!("../web/dom.js")),
     ("/dashboard/grid.js", include_str!("../web/grid.js")),
+    ("/dashboard/lists.js", include_str!("../web/lists.js")),
+    ("/dashboard/outage.js", include_str!("../web/outage.js")),
     ("/dashboard/job.js", include_str!("../web/job.js")),
     ("/dashboard/timeline.js", include_str!("../web/timeline.js")),
     ("/dashboard/profile.js", include_str!("../web/profile.js")),

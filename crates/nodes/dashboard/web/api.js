@@ -3,8 +3,10 @@
 const TIMEOUT_MS = 10_000;
 
 export class Unauthorized extends Error {}
-/** What was asked for does not exist, or could mean several things. */
 export class NotFound extends Error {}
+/** What was asked for could mean several things. */
+export class Ambiguous extends NotFound {}
+export class NoAnswer extends Error {}
 
 /** The token lives as long as the tab. One that came in a link is taken out of the address bar at once. */
 export const token = {
@@ -22,10 +24,12 @@ export const token = {
 async function request(url, bearer) {
   if (/[^!-~]/.test(bearer)) throw new Unauthorized("that is not a token: it has a space, a curly quote or another such letter");
   const headers = { authorization: `Bearer ${bearer}` };
-  const reply = await fetch(url, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const reply = await fetch(url, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
+    throw new NoAnswer(`${new URL(url, location).host} does not answer`);
+  });
   if (reply.ok) return reply;
   const problem = await reply.json().catch(() => ({ error: reply.statusText }));
-  throw new ({ 400: NotFound, 401: Unauthorized, 403: Unauthorized, 404: NotFound }[reply.status] ?? Error)(problem.error);
+  throw new ({ 400: Ambiguous, 401: Unauthorized, 403: Unauthorized, 404: NotFound }[reply.status] ?? Error)(problem.error);
 }
 
 export const get = async (path) => (await request(path, token.get())).json();

@@ -19,12 +19,20 @@ function fill(element, name, rest) {
 
 const present = (children) => children.flat(Infinity).filter((child) => child != null && child !== false);
 
-/** Replaces a section only if it has changed, so that a reader's selection and focus survive each poll. */
+/** Replaces only what has changed in a section, so that a reader's selection, focus and scrolling survive each poll. */
 export function show(id, ...children) {
   const section = document.getElementById(id);
   const next = section.cloneNode(false);
   next.append(...present(children));
-  if (!next.isEqualNode(section)) section.replaceChildren(...next.childNodes);
+  update(section, next);
+}
+
+function update(node, next) {
+  if (node.isEqualNode(next)) return;
+  if (!node.cloneNode(false).isEqualNode(next.cloneNode(false))) return node.replaceWith(next);
+  const [old, wanted] = [[...node.childNodes], [...next.childNodes]];
+  wanted.forEach((child, at) => (old[at] ? update(old[at], child) : node.append(child)));
+  old.slice(wanted.length).forEach((child) => child.remove());
 }
 
 /** The room inside a card. Pictures are drawn at this size, so that their text is as large on a phone as anywhere. */

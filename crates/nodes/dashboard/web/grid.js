@@ -1,6 +1,7 @@
 // The grid as a whole: its fleet, jobs, volunteers, convictions and machines.
 
 import { bar, bytes, count, figure, html, plural, title, when } from "./dom.js";
+import { list, listTitle } from "./lists.js";
 
 export const CAUGHT_BY = {
   audit: "an audit",
@@ -30,31 +31,28 @@ export function phase(job) {
   return html(`span.state.${word}`, word);
 }
 
-export function jobs({ jobs, jobs_total }, selected) {
-  const row = (job) =>
-    html(`a.row.${job.id === selected ? "selected" : ""}`, { href: `#job=${job.id}` },
-      html(".line", job.name ? html("span.name", job.name) : html("code", job.id), phase(job)),
-      html(".line.note", html("span.name", `${programName(job)} · ${job.owner}`), html("span.when", when(job.submitted_at))),
-      !["finalized", "failed"].includes(job.phase) && bar(["committed", (job.work_done_percent ?? 0) / 100]));
-  return [title("Jobs", count(jobs_total)), html(".scroll", jobs.map(row))];
-}
+export const jobRow = (job, isSelected) =>
+  html(`a.row.${isSelected ? "selected" : ""}`, { href: `#job=${job.id}` },
+    html(".line", job.name ? html("span.name", job.name) : html("code", job.id), phase(job)),
+    html(".line.note", html("span.name", `${programName(job)} · ${job.owner}`), html("span.when", when(job.submitted_at))),
+    !["finalized", "failed"].includes(job.phase) && bar(["committed", (job.work_done_percent ?? 0) / 100]));
 
-const DATASETS_SHOWN_MAX = 20;
+export const jobs = ({ jobs }, selected) => [listTitle("Jobs", jobs), list("jobs", jobs, (job) => jobRow(job, job.id === selected))];
 
-/** The room in the store, and the largest datasets. */
+/** The room in the store, and its datasets. */
 export function store(room, datasets) {
   const all = room.kept_bytes + room.granted_bytes + Math.max(room.free_bytes ?? 0, 0) || 1;
   const free = room.free_bytes == null ? "no limit" : room.free_bytes < 0 ? `${bytes(-room.free_bytes)} lacking` : `${bytes(room.free_bytes)} free`;
   const row = (dataset) =>
     html("a.row", { href: `#job=${dataset.job}`, title: dataset.input.first_file ?? "" },
       html(".line", html("code", `dataset:${dataset.id}`), html("span.note", bytes(dataset.bytes))),
-      html(".note", `${plural(dataset.input.files, "file")} · ${dataset.owner}`),
+      html(".note.name", [dataset.job_name, plural(dataset.input.files, "file"), dataset.owner].filter(Boolean).join(" · ")),
       dataset.data_lost && html(".bad", "DATA IS LOST"));
   return [
-    title("Store", plural(datasets.length, "dataset")),
+    title("Store", plural(datasets.total, "dataset")),
     room.free_bytes != null && bar(["committed", (room.kept_bytes + room.granted_bytes) / all], ["proven", room.kept_bytes / all]),
     html("p.note", `${bytes(room.kept_bytes)} kept · ${bytes(room.granted_bytes)} granted · ${free}`),
-    datasets.toSorted((one, other) => other.bytes - one.bytes).slice(0, DATASETS_SHOWN_MAX).map(row),
+    list("datasets", datasets, row),
   ];
 }
 
@@ -79,12 +77,17 @@ export function convictions({ convictions, convictions_total }) {
   return [
     title("Wrong results caught", count(convictions_total)),
     convictions.map(row),
+    convictions.length < convictions_total && html("p.note", `And ${count(convictions_total - convictions.length)} earlier, which their jobs show.`),
     html("p.note", convictions.length ? CAUSE_UNKNOWN : "No worker has returned a wrong result."),
   ];
 }
 
-export function nodes({ coordinators, notaries }) {
-  const state = (node) => (lacksLeader({ coordinators }) ? "unknown" : node.state.replace("unknown", "unreachable"));
+/** If this page's coordinator `isSilent`, all that is known is that. */
+export function nodes({ coordinators, notaries }, isSilent = false) {
+  const state = (node) => {
+    if (isSilent) return new URL(node.url).origin === location.origin ? "unreachable" : "unknown";
+    return lacksLeader({ coordinators }) ? "unknown" : node.state.replace("unknown", "unreachable");
+  };
   const row = (node) =>
     html(".line.node", { title: node.detail ?? node.url },
       html("span.name", node.name),

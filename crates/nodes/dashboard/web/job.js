@@ -60,7 +60,7 @@ function stage(stage) {
       { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
       stage.cells.map((state) => html(`i.${state}`))),
     html("p", facts.filter(Boolean).join(" · ")),
-    html("p.note", `Checked by ${stage.proven_by}`));
+    html("div", html("p.note", `Checked by ${stage.proven_by}`), stage.settings && html("code.settings", stage.settings)));
 }
 
 export const legend = (entries) =>

@@ -1,9 +1,11 @@
 // The page's main loop: poll, draw, pause. The URL's fragment says which job and which conviction to show.
 
-import { NotFound, Unauthorized, get, token } from "./api.js";
+import { Ambiguous, NoAnswer, NotFound, Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
-import { convictions, fleet, jobs, lacksLeader, leaders, nodes, store } from "./grid.js";
+import { convictions, fleet, jobRow, jobs, lacksLeader, leaders, nodes, store } from "./grid.js";
 import { heading, stages, welcome } from "./job.js";
+import { listQuery, search } from "./lists.js";
+import { outage } from "./outage.js";
 import { profile } from "./profile.js";
 import { loadResult, receipt, spectrum } from "./result.js";
 import { taint } from "./taint.js";
@@ -19,38 +21,57 @@ const chosen = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
 let wake = () => {};
 /** One slow round, as in an election, is no reason to ask less often. */
 let previousDrawingMs = 0;
+/** The last that was heard of the grid's machines, and the fragment that the page's main part was drawn for. */
+let cluster = null, drawnFor = null;
+/** Why the last round failed, if it did. */
+let failure = null;
 
 /** This needs no majority, so it stays live when nothing else can be read. */
 async function drawCluster() {
-  const cluster = await get("/v1/cluster");
+  cluster = await get("/v1/cluster");
   signIn(false);
   show("fleet", !lacksLeader(cluster) && fleet(cluster.fleet));
   show("nodes", nodes(cluster));
   if (lacksLeader(cluster)) throw new Error("this coordinator has no leader");
-  return cluster;
 }
 
 async function draw() {
-  const cluster = await drawCluster();
-  const overview = await get("/v1/overview");
-  const job = await findJob(chosen("job") || overview.jobs[0]?.id);
+  const fragment = location.hash;
+  await drawCluster();
+  const overview = await get(`/v1/overview?${listQuery()}`);
+  const job = await findJob(chosen("job") || overview.first_job);
   show("jobs", jobs(overview, job?.id));
-  show("store", store(cluster.room, await get("/v1/datasets")));
+  show("store", store(cluster.room, overview.datasets));
   show("leaders", leaders(overview));
   show("convictions", convictions(overview));
   if (job) await drawJob(job);
+  drawnFor = fragment;
 }
 
-/** Takes what the commands take for a job. If there is none, the page says so in its place. */
+const showOnly = (...heading) => document.querySelectorAll("main section").forEach(({ id }) => show(id, id === "heading" && heading));
+
+/** Takes what the commands take for a job. If that is not one job, the page says so in its place. */
 async function findJob(text) {
-  let instead = welcome();
+  if (!text) return showOnly(welcome());
   try {
-    if (text) return await get(`/v1/jobs/${encodeURIComponent(text)}/view`);
+    return await get(`/v1/jobs/${encodeURIComponent(text)}/view`);
   } catch (error) {
     if (!(error instanceof NotFound)) throw error;
-    instead = [html("h1", "No such job"), html("p.failure", error.message)];
+    const why = html("p.failure", error.message);
+    if (!(error instanceof Ambiguous)) return showOnly(html("h1", "No such job"), why);
+    const { rows } = (await get(`/v1/overview?${new URLSearchParams({ find: text })}`)).jobs;
+    showOnly(html("h1", "Which job?"), why, rows.filter(({ id, name }) => name === text || id.startsWith(text)).map((job) => jobRow(job)));
   }
-  document.querySelectorAll("main section").forEach(({ id }) => show(id, id === "heading" && instead));
+}
+
+function drawOutage(error) {
+  show("connection", html("span.state.unreachable", `not live: ${error.message}`));
+  show("outage", outage(error.message, cluster?.coordinators ?? []));
+  if (cluster && error instanceof NoAnswer) {
+    show("fleet");
+    show("nodes", nodes(cluster, true));
+  }
+  if (drawnFor !== location.hash) showOnly(html("h1", "This cannot be shown until the grid answers"));
 }
 
 async function drawJob(job) {
@@ -74,6 +95,7 @@ function signIn(needed, refusal = "") {
   if (!needed) return;
   show("fleet");
   show("connection");
+  show("outage");
   byId("token").focus();
 }
 
@@ -82,7 +104,13 @@ byId("sign-in").addEventListener("submit", (event) => {
   token.set(byId("token").value.trim());
   wake();
 });
-addEventListener("hashchange", () => wake());
+byId("find").addEventListener("input", ({ target }) => search(target.value));
+addEventListener("listchange", () => wake());
+addEventListener("hashchange", () => {
+  // A frozen coordinator is given up on only after a timeout.
+  if (failure) drawOutage(failure);
+  wake();
+});
 document.addEventListener("visibilitychange", () => wake());
 
 for (;;) {
@@ -99,11 +127,14 @@ for (;;) {
     const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, PAUSE_FACTOR * Math.min(drawingMs, previousDrawingMs)));
     previousDrawingMs = drawingMs;
     show("connection", html("span.state.ready", "live"));
+    show("outage");
+    failure = null;
     await sleep(document.hidden ? null : pause);
   } catch (error) {
     const refused = error instanceof Unauthorized;
     if (refused) signIn(true, error.message);
-    else show("connection", html("span.state.unreachable", `not live: ${error.message}`));
+    else drawOutage(error);
+    failure = refused ? null : error;
     await sleep(refused ? null : POLL_MS);
   }
 }

@@ -4,14 +4,17 @@ import { count, duration, html, svg, title } from "./dom.js";
 import { legend } from "./job.js";
 
 const PARTS = { spared: "queueing", committed: "fetching", auditing: "computing", proven: "sealing" };
-const LIMIT_TONES = { worker_uplinks: "committed", worker_cores: "running", notaries_inbound: "proven", notaries_outbound: "auditing", notary_cores: "ready" };
+const LIMIT_TONES = { worker_uplinks: "committed", worker_cores: "running", notaries_inbound: "proven", notaries_outbound: "auditing", notary_cores: "ready", unmeasured: "spared" };
 const seconds = (value) => (value < 10 ? `${value.toFixed(1)} s` : duration(value));
 const total = (times) => Object.values(PARTS).reduce((sum, part) => sum + times[`${part}_s`], 0);
 
-export function profile({ roofline, periods, stages }) {
+const UNMEASURED = "This coordinator has no measurements of the job: they are kept in memory, and so are lost at a restart. Another of the grid's addresses may have them.";
+
+export function profile({ seconds: elapsed, roofline, periods, stages }) {
   const names = Object.fromEntries(periods.map((it) => [it.limit, it.description]));
-  if (periods.length === 0) return null;
-  const tone = (limit) => LIMIT_TONES[limit] ?? "spared";
+  if (periods.length === 0) return elapsed > 2 && [title("The limit"), html("p.note", UNMEASURED)];
+  const waits = Object.keys(names).filter((limit) => !LIMIT_TONES[limit]);
+  const tone = (limit) => LIMIT_TONES[limit] ?? `wait-${waits.indexOf(limit)}`;
   const span = (it) => [tone(it.limit), it.to_s - it.from_s, `${duration(it.from_s)} to ${duration(it.to_s)}: ${names[it.limit]}`];
   const limits = new Map();
   for (const it of periods) limits.set(it.limit, (limits.get(it.limit) ?? 0) + it.to_s - it.from_s);

@@ -13,7 +13,7 @@ let loaded = null;
 /** Returns what has arrived so far, and calls `arrived` when there is more. A result never changes. */
 export function loadResult(job, arrived) {
   if (job.phase !== "finalized") return {};
-  if (job.deleted) return { id: job.id, error: "The result was deleted." };
+  if (job.deleted) return { id: job.id, deletedRoot: job.root, error: "The result was deleted." };
   if (loaded?.id === job.id && !(loaded.retryAt < Date.now())) return loaded;
   const result = (loaded = { ...(loaded?.id === job.id && loaded), id: job.id, retryAt: undefined });
   const keep = (key, promise) =>
@@ -75,7 +75,10 @@ function plot(spectrum, distinct, minCount, width) {
     svg("text.tick", { x: (LEFT + right) / 2, y: HEIGHT - 3 }, `times seen (solid from ${minCount})`));
 }
 
-export function receipt({ receipt }) {
+const root = (hex) => html(".root", html("span.note", "Root (the result's checksum)"), html("code", hex.slice(0, 32), html("wbr"), hex.slice(32)));
+
+export function receipt({ receipt, deletedRoot }) {
+  if (deletedRoot) return [title("Result", "deleted"), root(deletedRoot), html("p.note", "A copy that was fetched earlier has this root.")];
   if (!receipt) return null;
   const { forgery_per_try, assumptions } = receipt.risk;
   // Up to release 0.4.0, a receipt left out the risk of the results that its job read.
@@ -85,7 +88,7 @@ export function receipt({ receipt }) {
   const chance = (value) => (value >= 1 ? "unbounded" : `1 in ${(1 / value).toPrecision(2).replace("e+", " × 10^")}`);
   return [
     title("Receipt", "signed by the grid"),
-    html(".root", html("span.note", "Root (the result's checksum)"), html("code", receipt.root.slice(0, 32), html("wbr"), receipt.root.slice(32))),
+    root(receipt.root),
     html("dl",
       entry("Grid key", html("code.name", { title: receipt.grid_key }, receipt.grid_key)),
       entry("Collusion", collusion ? raised(chance(collusion)) : "None: no check depends on trusting a volunteer"),

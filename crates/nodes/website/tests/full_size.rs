@@ -90,6 +90,9 @@ async fn a_full_size_grid_makes_a_small_public_page_that_fits_a_phone_and_shows_
 
     let script = "const all = (selector) => [...document.querySelectorAll(selector)];
         (await until(() => all('#teams button')[0])).click();
+        // As a phone's setting for larger text does.
+        const sizes = all('body *').map((element) => [element, parseFloat(getComputedStyle(element).fontSize)]);
+        if (innerWidth < 500) sizes.forEach(([element, size]) => (element.style.fontSize = `${2 * size}px`));
         return [all('#figures dd')[0].textContent, all('#volunteers bdi')[0].textContent, all('#volunteers tr').length,
             all('#teams tr').length, document.documentElement.scrollWidth];";
     for (width, scheme) in [(1280, "light"), (360, "dark")] {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use assay_api::{Cause, JobProfile, ProfileQuery};
-use assay_dashboard::{JobView, Overview};
+use assay_dashboard::{JobView, Overview, OverviewQuery};
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use super::{Api, JsonReply, auth::Reader, lookup::find};
+use super::{Api, JsonReply, auth::Reader, datasets, lookup::find};
 use crate::shared::{Shared, unix_time};
 
 /// A view of 400,000 tasks takes some 50 ms. However many people watch, they get one core between them.
@@ -18,8 +18,17 @@ static VIEWING: Mutex<()> = Mutex::const_new(());
 
 /// Sum up the grid for the dashboard: the latest jobs and convictions, and the leading volunteers.
 #[utoipa::path(get, path = "/v1/overview", tag = "dashboard", responses((status = OK, content_type = "application/json")))]
-pub async fn overview(State(shared): Api, Reader(ledger): Reader) -> Json<Overview> {
-    Json(Overview::of(&ledger, &shared.view().jobs))
+pub async fn overview(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Query(query): Query<OverviewQuery>,
+) -> JsonReply<Overview> {
+    in_turn(move || {
+        let datasets =
+            ledger.kept_inputs().map(|kept| datasets::describe(&shared, &ledger, kept, None)).collect();
+        Ok(Json(Overview::of(&ledger, &shared.view().jobs, datasets, &query)))
+    })
+    .await
 }
 
 /// Sum up a job for the dashboard: its stages, and what each conviction tainted.

@@ -134,7 +134,12 @@ pub(super) fn check_packing(
     })
 }
 
-fn describe(shared: &Shared, ledger: &Ledger, kept: KeptInput, time_left: Option<Duration>) -> Dataset {
+pub(super) fn describe(
+    shared: &Shared,
+    ledger: &Ledger,
+    kept: KeptInput,
+    time_left: Option<Duration>,
+) -> Dataset {
     let files = || with_included(ledger, kept).map(|input| &input.files);
     let included = kept.input.includes.iter().map(|&id| ledger.input_bytes(id));
     Dataset {

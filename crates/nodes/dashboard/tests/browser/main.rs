@@ -53,7 +53,6 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value, profile: Job
     };
     let router = assay_dashboard::page()
         .route("/v1/cluster", get(cluster))
-        .route("/v1/datasets", get(Json([(); 0])))
         .route("/v1/overview", get(Json(overview)))
         .route(&format!("/v1/jobs/{JOB}/view"), get(Json(job)))
         .route(&format!("/v1/jobs/{JOB}/profile"), get(Json(profile)))
@@ -98,7 +97,7 @@ fn views() -> (serde_json::Value, serde_json::Value, JobProfile) {
     let job = JobView::of(&ledger, ledger.job(JOB).unwrap(), activities.get(&JOB), timelines.of(JOB));
     let profile = timelines.of(JOB).profile(ledger.job(JOB).unwrap(), NOW + 3600, Default::default());
     (
-        serde_json::to_value(Overview::of(&ledger, &activities)).unwrap(),
+        serde_json::to_value(Overview::of(&ledger, &activities, vec![], &Default::default())).unwrap(),
         serde_json::to_value(job).unwrap(),
         profile,
     )
@@ -161,7 +160,7 @@ async fn figures_from_before_a_slow_reply_are_not_called_live() {
     let script = "const ask = fetch, text = (id) => document.getElementById(id).textContent;
         let workers = 0;
         window.fetch = async (url, options) => {
-            if (url === '/v1/overview') workers = await new Promise((wake) => setTimeout(wake, 1500, 6));
+            if (url.startsWith('/v1/overview')) workers = await new Promise((wake) => setTimeout(wake, 1500, 6));
             const reply = await ask(url, options);
             if (url !== '/v1/cluster') return reply;
             const cluster = await reply.json();
@@ -190,7 +189,8 @@ async fn a_job_does_not_count_a_wrong_result_that_was_caught_in_another() {
     let job = ledger.job(JOB).unwrap();
     let view = serde_json::to_value(JobView::of(&ledger, job, None, timelines.of(JOB))).unwrap();
     assert!(view.to_string().contains("volunteer-0"), "the conviction did not touch this job: {view}");
-    let overview = serde_json::to_value(Overview::of(&ledger, &BTreeMap::new())).unwrap();
+    let overview =
+        serde_json::to_value(Overview::of(&ledger, &BTreeMap::new(), vec![], &Default::default())).unwrap();
     let url = serve(overview, view, timelines.of(JOB).profile(job, NOW, Default::default())).await;
     let page = browse(&format!("{url}/dashboard#token=secret&job={JOB}"), &[]).await;
     assert!(page.contains("<b>0</b><span>wrong results caught"), "{page}");
