@@ -71,6 +71,8 @@ pub struct FleetActivity {
     pub largest_disk_bytes: u64,
     /// What the notaries' links carry together, in bytes a second.
     pub notary_rate: u64,
+    /// What workers could send to each of the notaries' cores in a second, or zero if no line has been timed.
+    pub notary_core_rate: u64,
     /// Notaries that take work.
     pub notaries: u32,
     /// The notaries that workers cannot connect to.
@@ -140,6 +142,14 @@ pub struct StageActivity {
     pub running_ranges: u128,
 }
 
+/// A link whose rate is not stated may be shared by all notaries. So it counts for no more than timings have shown: one worker's line.
+fn notary_core_rate(state: &State) -> f64 {
+    let line_rate = state.fleet.census().timed_rates.median().unwrap_or(0.0);
+    let notaries = state.fleet.notaries().filter(|it| it.serves(SlotPool::Notary));
+    let links: f64 = notaries.map(|it| it.link_limit.map_or(line_rate, |limit| limit as f64)).sum();
+    links.min(state.throughput.fleet().timed_total_rate) / state.cores.notaries.max(1) as f64
+}
+
 impl FleetActivity {
     pub(crate) fn of(state: &State) -> Self {
         let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
@@ -154,6 +164,7 @@ impl FleetActivity {
             forwarded_bytes: state.forwarded_bytes,
             typical_uplink: state.throughput.fleet().typical_rate as u64,
             notary_rate: state.throughput.fleet().notary_rate as u64,
+            notary_core_rate: notary_core_rate(state) as u64,
             typical_disk_bytes: state.disks.median_bytes,
             largest_disk_bytes: state.disks.largest_bytes,
             jobs,

@@ -39,6 +39,9 @@ pub struct Fleet {
     pub reach: FleetReach,
     /// The pieces that notaries have passed between workers that could not connect, since the leader was elected.
     pub forwarded_bytes: u64,
+    /// What workers could send to each of the notaries' cores, by the lines that have been timed. It is zero until some have.
+    #[serde(default)]
+    pub notary_core_bytes_per_second: u64,
 }
 
 /// How many workers are behind each kind of NAT, by their own word.

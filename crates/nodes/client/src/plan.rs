@@ -158,10 +158,12 @@ impl JobPlanner for TidewaterPlanner {
     }
 
     fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
-        match pipes(input) {
+        let mut pipeline = match pipes(input) {
             0 => plan::finish(draft, self.widths, part_sizes),
             _ => plan::finish_for_pipes(draft, self.params, narrow(fleet), self.widths, part_sizes),
-        }
+        };
+        plan::pack_only_if_link_is_scarce(&mut pipeline, fleet.notary_core_bytes_per_second);
+        pipeline
     }
 
     /// Four bases pack into a byte. But their number is a guess, which long names and poor compression can make three
@@ -342,4 +344,17 @@ fn files_that_are_far_larger_than_declared_make_a_job_that_can_run() {
     let sizes = vec![part_bytes; (planner.likely_stored_bytes(&measured) / part_bytes) as usize];
     assert!(sizes.len() <= PARTS_MAX as usize, "{} parts", sizes.len());
     assert_eq!(planner.finish(&draft, UNKNOWN_SIZE, fleet, &sizes).validate(), Ok(()));
+}
+
+#[test]
+fn witnesses_are_packed_unless_the_notaries_cores_would_be_the_limit() {
+    let (planner, input) = (TidewaterPlanner::default(), [(Some(1 << 40), b"@".to_vec())]);
+    let witnesses = |notary_core_bytes_per_second| {
+        let fleet = Fleet { notary_core_bytes_per_second, ..Fleet::default() };
+        let pipeline = planner.finish(&planner.draft(&input, fleet), &input, fleet, &[1 << 26; 2000]);
+        assert!(pipeline.validate().is_ok() && assay_tidewater::load(&pipeline).is_ok());
+        pipeline.stage(2).extras.iter().filter(|&it| *it == assay_dataflow::Extra::Witness).count()
+    };
+    // No line has been timed; a gigabit for 16 cores; a gigabit for each core.
+    assert_eq!([0, 7_800_000, 125_000_000].map(witnesses), [2, 2, 1]);
 }

@@ -420,6 +420,13 @@ impl Client {
         } else {
             (parts, names)
         };
+        // A new grid times its lines during its first upload.
+        let fleet = match tokio::time::timeout(crate::params::RECHECK_EVERY, self.fleet()).await {
+            Ok(Ok(Fleet { notary_core_bytes_per_second, .. })) => {
+                Fleet { notary_core_bytes_per_second, ..fleet }
+            }
+            _ => fleet,
+        };
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
         let program_files = plan.program_files().into();
         let submission = Submission {

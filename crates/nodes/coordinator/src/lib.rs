@@ -119,6 +119,7 @@ impl Coordinator {
             build,
             replica,
             view,
+            notary_core_rate: Default::default(),
             metrics,
             notary_alerts: Default::default(),
             timelines: Default::default(),

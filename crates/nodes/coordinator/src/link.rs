@@ -76,6 +76,8 @@ pub(crate) enum Down {
     View(Arc<View>),
     /// The gateway adds the capability.
     Prefetch(SessionId, Box<Prefetch>),
+    /// The figure of the fleet that a [`View`] has no place for. It is sent from format 8 on.
+    NotaryCoreRate(u64),
 }
 
 /// One end of a link: a queue to send on, and one to receive from.

@@ -3,11 +3,14 @@
 use std::{
     collections::BTreeMap,
     ops::Deref,
-    sync::{Arc, Mutex, MutexGuard, atomic::AtomicBool},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
-use assay_api::Fleet;
+use assay_api::{Fleet, FleetReach};
 use assay_commitment::NodeId;
 use assay_dashboard::Timelines;
 use assay_dataflow::JobId;
@@ -40,6 +43,7 @@ pub(crate) struct Shared {
     pub replica: Replica<Replicated>,
     /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
+    pub notary_core_rate: AtomicU64,
     /// What those summaries have said of each job.
     pub timelines: Mutex<Timelines>,
     pub metrics: Metrics,
@@ -50,6 +54,10 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn view(&self) -> Arc<View> {
         self.view.borrow().clone()
+    }
+
+    pub fn fleet(&self) -> Fleet {
+        Fleet { notary_core_bytes_per_second: self.notary_core_rate.load(Relaxed), ..self.view().fleet }
     }
 
     pub fn set_view(&self, view: Arc<View>) {
@@ -65,6 +73,7 @@ impl Shared {
 /// The leader's summary of who is online and what runs, mostly for people to look at. It is soft state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct View {
+    #[serde(with = "FleetOnLink")]
     pub fleet: Fleet,
     /// The attempts under way for each running job.
     pub running: BTreeMap<JobId, u64>,
@@ -83,6 +92,24 @@ pub(crate) struct View {
     pub builds: BTreeMap<NodeId, Arc<Build>>,
     /// The rosters of those coordinators.
     pub rosters: Option<Survey>,
+}
+
+/// The fields that a coordinator of 0.8.0 expects.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Fleet")]
+struct FleetOnLink {
+    workers: u64,
+    cores: u64,
+    accounts: u64,
+    notaries: u64,
+    notary_bytes_per_second: u64,
+    uplink_bytes_per_second: u64,
+    disk_bytes: u64,
+    largest_disk_bytes: u64,
+    reach: FleetReach,
+    forwarded_bytes: u64,
+    #[serde(skip)]
+    notary_core_bytes_per_second: u64,
 }
 
 /// The ledger, as the state machine that Raft drives.

@@ -60,6 +60,8 @@ const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// The most graph tasks that share a seal. They run on their reducer's worker, and one lie can have a notary run them all.
 const JOINT_GRAPH_TASKS_MAX: u32 = 1_024;
+/// A core seals packed witnesses as fast as a link of this rate brings plain ones. See journal/packed-witness.md.
+const PACKED_BELOW_BYTES_PER_SECOND: u64 = 30_000_000;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
@@ -295,6 +297,13 @@ pub(crate) fn set_witnesses(pipeline: &mut Pipeline, witnesses: Witnesses) {
 pub(crate) fn allow_packed_witnesses(pipeline: &mut Pipeline) {
     if pipeline.program.version > UNGROUPED_VERSION && Witnesses::of(pipeline) == Witnesses::OfGraphTasks {
         pipeline.stages[usize::from(GRAPH)].extras.push(Extra::Witness);
+    }
+}
+
+/// Takes that piece away again, if workers can send each of the notaries' cores so many bytes a second that it would be the limit.
+pub fn pack_only_if_link_is_scarce(pipeline: &mut Pipeline, notary_core_bytes_per_second: u64) {
+    if notary_core_bytes_per_second > PACKED_BELOW_BYTES_PER_SECOND && has_packed_witnesses(pipeline) {
+        pipeline.stages[usize::from(GRAPH)].extras.pop();
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeping a link to whoever leads, and passing on what comes down it.
 
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 use assay_https::{Client, Error, encode_frame};
 use assay_protocol::{Roster, ToRunner};
@@ -107,6 +107,7 @@ fn deliver(gateway: &Gateway, message: Down) {
                 .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
         }
         Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(CloseReason::Displaced)),
+        Down::NotaryCoreRate(rate) => gateway.shared.notary_core_rate.store(rate, Relaxed),
         Down::View(view) => {
             if let Some(roster) = view.rosters.as_ref().and_then(|it| gateway.shared.newest_roster.hear(it)) {
                 let frame = encode_frame(&ToRunner::Roster(Roster::clone(&roster).into()));

@@ -82,7 +82,7 @@ pub async fn cluster(
         grid_key: roster.grid_key,
         coordinators,
         notaries,
-        fleet: view.fleet,
+        fleet: shared.fleet(),
         stale,
         format,
         store: None,
@@ -113,7 +113,7 @@ fn node(roster: &Roster, view: &View, member: &Member, is_online: bool) -> NodeH
 /// Count who is online.
 #[utoipa::path(get, path = "/v1/fleet", tag = "grid", responses((status = OK, body = Fleet)))]
 pub async fn fleet(State(shared): Api, _: Reader) -> Json<Fleet> {
-    Json(shared.view().fleet)
+    Json(shared.fleet())
 }
 
 /// List the workers that are connected to this coordinator. For the whole fleet, ask each coordinator.

@@ -140,8 +140,9 @@ impl Routes {
         }
     }
 
-    pub fn publish(&mut self, view: &Arc<View>) {
+    pub fn publish(&mut self, view: &Arc<View>, notary_core_rate: Option<u64>) {
         for link in self.links.values_mut() {
+            notary_core_rate.into_iter().for_each(|rate| link.send(Down::NotaryCoreRate(rate)));
             link.send(Down::View(view.clone()));
         }
     }

@@ -204,6 +204,7 @@ impl Term {
             workers_by_reach,
             forwarded_bytes,
             notary_rate,
+            notary_core_rate,
             typical_uplink,
             typical_disk_bytes,
             largest_disk_bytes,
@@ -213,7 +214,8 @@ impl Term {
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
         let roster = &self.shared.config.roster;
         let mut laps = self.scheduler.take_laps();
-        if self.shared.replica.peek(|ledger| ledger.format()) < 8 {
+        let is_format_8 = self.shared.replica.peek(|ledger| ledger.format()) >= 8;
+        if !is_format_8 {
             laps.retain(|(.., lap)| !matches!(lap, assay_scheduler::Lap::Dropped { .. }));
         }
         let view = View {
@@ -228,6 +230,7 @@ impl Term {
                 largest_disk_bytes,
                 reach: FleetReach { open, punchable, symmetric, no_udp },
                 forwarded_bytes,
+                notary_core_bytes_per_second: 0,
             },
             running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
             jobs,
@@ -244,6 +247,6 @@ impl Term {
                 .collect(),
             draining: roster.changes.draining.clone(),
         };
-        self.routes.publish(&Arc::new(view));
+        self.routes.publish(&Arc::new(view), is_format_8.then_some(notary_core_rate));
     }
 }

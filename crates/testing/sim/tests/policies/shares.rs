@@ -46,3 +46,14 @@ fn a_huge_line_and_a_thousand_cores_buy_a_few_shares_and_do_not_widen_the_plan()
     });
     assert!(shares[0] <= 7 && shares[1] <= 10 && shares[2] <= 10, "{shares:?}");
 }
+
+#[test]
+fn what_can_reach_a_notarys_core_is_known_once_lines_have_been_timed() {
+    let mut grid = grid(10);
+    grid.run_for(MINUTE);
+    assert_eq!(grid.activity().notary_core_rate, 0);
+    run(&mut grid, job(1e9, 20, 10));
+    // Ten uplinks of 20 Mbit/s are less than the notaries' links, and are shared by 48 cores.
+    let uplinks = grid.activity().notary_core_rate * 48;
+    assert!((15_000_000..=25_000_000).contains(&uplinks), "{uplinks}");
+}
