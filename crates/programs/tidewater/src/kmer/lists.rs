@@ -2,6 +2,9 @@
 
 use super::{Geometry, Kmer, SPREAD, SuperKmer};
 
+/// The fewest k-mers between two seams.
+const SECTION_KMERS: usize = 1 << 9;
+
 /// K-mers, and a count for each.
 #[derive(Clone, Debug, Default)]
 pub struct CountedKmers {
@@ -32,6 +35,14 @@ impl CountedKmers {
     pub fn truncate(&mut self, kmers: usize) {
         self.kmers.truncate(kmers);
         self.counts.truncate(kmers);
+    }
+
+    /// Says that the next k-mer starts a new neighbourhood, and that no earlier one comes again.
+    #[inline(always)]
+    pub fn note_seam(&mut self) {
+        if self.len() >= self.seams.last().map_or(0, |&seam| seam as usize) + SECTION_KMERS {
+            self.seams.push(self.len() as u32);
+        }
     }
 
     #[inline(always)]

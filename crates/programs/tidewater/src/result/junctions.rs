@@ -10,6 +10,11 @@ use crate::{
     sorter::Sorter,
 };
 
+/// Puts a key in the high word of the sorter's record, which is what its radix sort goes by.
+const KEY_SHIFT: u32 = 49;
+/// A guess. It only sets how many partitions they are scattered to.
+const CUT_BUCKET_ENDS: u64 = 1 << 19;
+
 /// A node of the de Bruijn graph, with the counts of its edges.
 pub struct Junction {
     /// A canonical (k-1)-mer.
@@ -62,7 +67,15 @@ pub struct Junctions<'a> {
 impl<'a> Junctions<'a> {
     /// Takes half of the room.
     pub fn new(geometry: Geometry, workspace: &'a Workspace) -> Self {
-        Self { geometry, slots: Sorter::new(workspace.memory_bytes / 2, &workspace.scratch) }
+        let mut slots = Sorter::new(workspace.memory_bytes / 2, &workspace.scratch);
+        slots.expect_no_repeats();
+        Self { geometry, slots }
+    }
+
+    /// Prepares for a bucket that is cut into slices, or for one that is not. Call it between buckets only.
+    pub fn start_bucket(&mut self, is_cut: bool) {
+        let keys = 0..1 << (2 * (self.geometry.k - 1) + 3 + KEY_SHIFT);
+        self.slots.expect(if is_cut { CUT_BUCKET_ENDS } else { 0 }, keys);
     }
 
     pub fn add_ends(&mut self, path: SuperKmer, counts: &[u64]) -> Result<(), Fault> {
@@ -70,7 +83,7 @@ impl<'a> Junctions<'a> {
             if !path.head.is_foreign(side) {
                 let kmer = path.kmer(index, self.geometry).bases(path.bucket, self.geometry);
                 let (bases, slot) = slot(kmer, side, self.geometry);
-                self.slots.push(u128::from(bases << 3 | slot as u64), counts[index as usize])?;
+                self.slots.push(u128::from(bases << 3 | slot as u64) << KEY_SHIFT, counts[index as usize])?;
             }
         }
         Ok(())
@@ -81,7 +94,7 @@ impl<'a> Junctions<'a> {
         let mut open: Option<Junction> = None;
         let length = self.geometry.k - 1;
         self.slots.drain(|key, count| {
-            let (bases, slot) = (key as u64 >> 3, key as usize & 7);
+            let (bases, slot) = ((key >> KEY_SHIFT) as u64 >> 3, (key >> KEY_SHIFT) as usize & 7);
             open.take_if(|junction| junction.bases != bases).map_or(Ok(()), &mut each)?;
             let counts =
                 open.get_or_insert(Junction { bases, counts: Default::default() }).counts.as_flattened_mut();

@@ -20,6 +20,7 @@ mod form;
 mod limits;
 mod links;
 mod packed;
+mod path_sorter;
 mod repeats;
 mod witness;
 
@@ -33,8 +34,8 @@ use assay_dataflow::{PartContents, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
 use self::{
-    batches::SuperKmerTallier, distinct::DistinctChecker, form::FormChecker, repeats::PartTallier,
-    witness::WitnessChecker,
+    batches::SuperKmerTallier, distinct::DistinctChecker, form::FormChecker, path_sorter::PathSorter,
+    repeats::PartTallier, witness::WitnessChecker,
 };
 use crate::{
     Params, cpu,
@@ -151,14 +152,15 @@ impl Seal for KmerJob {
             (self.pipeline.consumers(task), self.pipeline.pieces(TaskId::new(GRAPH, 0)) as usize);
         require(outputs.len() == members.len() * pieces, "it has the wrong number of pieces")?;
         let (mut tallier, mut distinct) = (Tallier::new(key, 1), DistinctChecker::new());
-        let mut weak_left = self.kmers_max();
+        let (mut weak_left, mut sorter) = (self.kmers_max(), None);
         for (member, output) in members.zip(outputs.chunks_mut(pieces)) {
             if self
                 .pipeline
                 .restored_piece(member, &PieceTable(output.iter().map(Piece::name).collect()))
                 .is_some()
             {
-                packed::tally_and_restore(self, member.index, output, &mut tallier, workspace)?;
+                let sorter = sorter.get_or_insert_with(|| PathSorter::new(self.params, workspace));
+                packed::tally_and_restore(self, member.index, output, &mut tallier, sorter, workspace)?;
                 continue;
             }
             let (buckets, mut spectrum) = (self.graph_buckets(member.index), Spectrum::default());

@@ -1,21 +1,18 @@
 //! Tallies a graph task's [packed witness](crate::format::packed), and makes its shard and its digest from that.
 //!
-//! Nothing rests on how the witness was written. Whatever it decodes to is sorted and merged as a reducer's input is, so each k-mer comes
-//! out once. If fewer come out than went in, one occurred twice. Those that come out are tallied, and the solid ones go to the graph
-//! task's own writer. So if the tally holds, that writes the one true shard, and the hash that the worker signed is right or it is not.
+//! Nothing rests on how the witness was written. Whatever it decodes to goes through a [`PathSorter`], which refuses a k-mer that occurs
+//! twice. Those that come out are tallied, and the solid ones go to the graph task's own writer. So if the tally holds, that writes the
+//! one true shard, and the hash that the worker signed is right or it is not.
 
 use assay_commitment::Piece;
 use assay_program::{Fault, ScratchPiece, Sink, Tallier, Workspace};
 
+use super::path_sorter::{DistinctBatch, PathSorter};
 use crate::{
     cpu,
     format::{packed::PackedReader, require, spectrum::Spectrum},
     job::KmerJob,
-    stage::{
-        counter::KmerCounter,
-        graph::{DIGEST_PIECE, PACKED_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
-        slicer::{BucketSlice, SliceSink, Slicer},
-    },
+    stage::graph::{DIGEST_PIECE, PACKED_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
 };
 
 const OTHER_SHARD: &str = "its shard is not that of its witness";
@@ -26,6 +23,7 @@ pub fn tally_and_restore(
     index: u32,
     output: &mut [Piece],
     tallier: &mut Tallier,
+    sorter: &mut PathSorter,
     workspace: &Workspace,
 ) -> Result<(), Fault> {
     let name = |piece: u32| output[piece as usize].name();
@@ -36,69 +34,41 @@ pub fn tally_and_restore(
         shard_bytes_left: name(SHARD_PIECE).bytes,
         digest: Vec::new(),
     };
-    let shard = ShardWriter::start(job.params, buckets.clone(), &mut restored, workspace)?;
-    let sink = TallyingSink { tallier, spectrum: Spectrum::default(), kmers: 0, shard };
-    let kmers_left = job.kmers_max().into();
-    let mut counter = KmerCounter::new(job.params, &kmers_left, workspace, sink);
+    let mut shard = ShardWriter::start(job.params, buckets.clone(), &mut restored, workspace)?;
+    let mut spectrum = Spectrum::default();
+    let mut take = |DistinctBatch { bucket, classes, starts_neighbourhood }: DistinctBatch| {
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                for class in classes {
+                    tallier.add_each(0, bucket.into(), &class.kmers, &class.counts);
+                    spectrum.add_all(&class.kmers, &class.counts)?;
+                }
+                Ok::<_, Fault>(())
+            },
+        )?;
+        shard.add(bucket, |[solid, _]| {
+            if starts_neighbourhood {
+                solid.note_seam();
+            }
+            solid.kmers.extend(&classes[0].kmers);
+            solid.counts.extend(&classes[0].counts);
+        })
+    };
     let (mut blocks, mut kmers) =
         (PackedReader::new(output[PACKED_PIECE as usize].reader(), buckets, job.geometry), 0);
     while let Some(block) = blocks.next()? {
         kmers += block.counts.len() as u64;
         require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
-        cpu::fastest(
-            #[inline(always)]
-            || {
-                for (path, counts) in block.iter() {
-                    for (run, count) in path.runs(counts, job.geometry) {
-                        counter.add_super_kmer(run, count)?;
-                    }
-                }
-                Ok::<_, Fault>(())
-            },
-        )?;
+        sorter.add(block, &mut take)?;
     }
-    let TallyingSink { spectrum, kmers: distinct, shard, .. } = counter.finish()?;
-    require(distinct == kmers, "a k-mer occurs twice")?;
+    sorter.end_bucket(&mut take)?;
     shard.finish()?.finish(spectrum)?;
     let shard = restored.shard.finish()?;
     require(shard.name() == name(SHARD_PIECE), OTHER_SHARD)?;
     super::check_digest(output, &restored.digest)?;
     output[SHARD_PIECE as usize] = shard;
     Ok(())
-}
-
-/// Tallies distinct k-mers, and passes the solid ones on.
-struct TallyingSink<'a> {
-    tallier: &'a mut Tallier,
-    spectrum: Spectrum,
-    kmers: u64,
-    shard: Slicer<ShardWriter<'a>>,
-}
-
-impl SliceSink for TallyingSink<'_> {
-    fn take(&mut self, BucketSlice { bucket, classes, .. }: BucketSlice) -> Result<(), Fault> {
-        for class in classes {
-            self.kmers += class.len() as u64;
-            cpu::fastest(
-                #[inline(always)]
-                || {
-                    self.tallier.add_each(0, bucket.into(), &class.kmers, &class.counts);
-                    self.spectrum.add_all(&class.kmers, &class.counts)
-                },
-            )?;
-        }
-        // With its seams, the linker works in the fastest cache.
-        let (all, mut start) = (&classes[0], 0);
-        for end in all.seams.iter().map(|&seam| seam as usize).chain([all.len()]) {
-            self.shard.add(bucket, |[solid, _]| {
-                solid.seams.extend((start > 0).then_some(solid.len() as u32));
-                solid.kmers.extend(&all.kmers[start..end]);
-                solid.counts.extend(&all.counts[start..end]);
-            })?;
-            start = end;
-        }
-        Ok(())
-    }
 }
 
 /// What the shard's writer writes. The shard may be no longer than its worker said.

@@ -17,7 +17,10 @@ use std::{
 use assay_program::{Fault, Scratch};
 
 pub use self::run::CheckedBlock;
-use self::{partitions::Partitions, run::SortedRun};
+use self::{
+    partitions::{Method, Partitions},
+    run::SortedRun,
+};
 use crate::format::add;
 
 /// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
@@ -36,6 +39,7 @@ pub struct Sorter<'a> {
     scratch: &'a Scratch,
     records_max: usize,
     partitions: Partitions,
+    method: Method,
     /// The sorted records that are being handed over.
     records: Vec<u128>,
     /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
@@ -45,7 +49,8 @@ pub struct Sorter<'a> {
 impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
         let records_max = (memory_bytes / RECORD_BYTES).clamp(3 * RECORDS_MIN, RECORDS_MAX);
-        Self { scratch, records_max, partitions: Partitions::new(), records: Vec::new(), runs: Vec::new() }
+        let (partitions, method) = (Partitions::new(), Method::ManyRepeats);
+        Self { scratch, records_max, partitions, method, records: Vec::new(), runs: Vec::new() }
     }
 
     /// Makes an empty sorter faster for about so many records, spread evenly over `keys`. It also allocates once, so
@@ -54,6 +59,17 @@ impl<'a> Sorter<'a> {
         let high = |key: u128| u64::try_from(key >> (64 - WEIGHT_BITS)).unwrap_or(u64::MAX);
         self.partitions
             .expect(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
+    }
+
+    /// Lets it leave keys that differ only in so many low bits in the order in which they came, which is quicker. Equal keys may then
+    /// come apart. All keys must be among those that it [expects](Self::expect).
+    pub fn sort_only_above(&mut self, bits: u32) {
+        self.method = Method::Above(bits + WEIGHT_BITS - u64::BITS);
+    }
+
+    /// Makes it faster for keys that seldom repeat.
+    pub fn expect_no_repeats(&mut self) {
+        self.method = Method::FewRepeats;
     }
 
     #[inline(always)]
@@ -83,7 +99,7 @@ impl<'a> Sorter<'a> {
     pub fn drain(&mut self, mut each: impl FnMut(u128, u64) -> Result<(), Fault>) -> Result<(), Fault> {
         let mut merge = self.start_draining()?;
         let (mut key, mut weight) = (0, 0);
-        while self.refill(&mut merge)? {
+        while self.refill(&mut merge, self.method)? {
             for &record in &self.records {
                 if record >> WEIGHT_BITS != key {
                     if weight > 0 {
@@ -108,10 +124,10 @@ impl<'a> Sorter<'a> {
     }
 
     /// Replaces `records` with the next few of the merge, or else of the partitions. Returns whether there were any.
-    fn refill(&mut self, merge: &mut Option<Merge>) -> io::Result<bool> {
+    fn refill(&mut self, merge: &mut Option<Merge>, method: Method) -> io::Result<bool> {
         match merge {
             Some(merge) => merge.refill(&mut self.records)?,
-            None => self.partitions.refill(&mut self.records),
+            None => self.partitions.refill(&mut self.records, method),
         }
         Ok(!self.records.is_empty())
     }
@@ -130,7 +146,9 @@ impl<'a> Sorter<'a> {
 
     fn write_run(&mut self, level: u32, mut merge: Option<Merge>) -> io::Result<()> {
         let mut run = SortedRun::new(self.scratch)?;
-        while self.refill(&mut merge)? {
+        // A merge keeps the digits of a weight together only if its runs are wholly sorted.
+        let method = if let Method::Above(_) = self.method { Method::FewRepeats } else { self.method };
+        while self.refill(&mut merge, method)? {
             self.records.iter().try_for_each(|&record| run.push(record))?;
         }
         run.rewind()?;

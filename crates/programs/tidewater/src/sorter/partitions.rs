@@ -21,6 +21,16 @@ const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 const DIGIT_MASK: u64 = (1 << DIGIT_BITS) - 1;
 const WEIGHT_MASK: u64 = (1 << WEIGHT_BITS) - 1;
 
+/// How a partition is put in order.
+#[derive(Clone, Copy)]
+pub enum Method {
+    /// Most equal records are added up before the sort.
+    ManyRepeats,
+    FewRepeats,
+    /// By all but so many low bits of their high words, and otherwise as they came.
+    Above(u32),
+}
+
 /// Unsorted records, divided by their highest bits.
 pub struct Partitions {
     /// A record's partition is its high word, less `least`, shifted.
@@ -102,18 +112,40 @@ impl Partitions {
 
     /// Replaces `records` with the next partition that has any, sorted. After the last it leaves none, and can be
     /// filled again.
-    pub fn refill(&mut self, records: &mut Vec<u128>) {
+    pub fn refill(&mut self, records: &mut Vec<u128>, method: Method) {
         let Some(partition) = (self.next..self.ends.len()).find(|&partition| self.ends[partition] > 0) else {
             records.clear();
             (self.used, self.next) = (0, 0);
             return;
         };
-        cpu::fastest(
-            #[inline(always)]
-            || self.gather(partition, records),
-        );
         self.next = partition + 1;
-        radix::sort(records, &mut self.spare);
+        if let Method::ManyRepeats = method {
+            cpu::fastest(
+                #[inline(always)]
+                || self.gather(partition, records),
+            );
+        } else {
+            self.copy_out(partition, records);
+        }
+        match method {
+            Method::Above(bits) => {
+                radix::sort_by_bits(records, &mut self.spare, &mut self.slots, bits..self.shift)
+            }
+            _ => radix::sort(records, &mut self.spare),
+        }
+    }
+
+    /// Empties a partition into `records`.
+    fn copy_out(&mut self, partition: usize, records: &mut Vec<u128>) {
+        let (starts, end) = (&mut self.starts[partition], std::mem::take(&mut self.ends[partition]) as usize);
+        records.clear();
+        for (page, &start) in starts.iter().enumerate() {
+            if let Some(&ahead) = starts.get(page + PAGES_AHEAD) {
+                prefetch_page(&self.pages, ahead as usize);
+            }
+            records.extend(&self.pages[start as usize..end.min(start as usize + PAGE_RECORDS)]);
+        }
+        starts.clear();
     }
 
     /// Empties a partition into `records`, and adds up most of its equal ones on the way.

@@ -3,6 +3,8 @@
 //! If there are many, one pass scatters the records into partitions that fit the cache. Two more put a partition in
 //! order by its next bits, after which few neighbours are left to compare.
 
+use std::ops::Range;
+
 /// Up to here, comparing is faster.
 const FEW: usize = 128;
 /// 256 KiB, and as much again to scatter into.
@@ -39,6 +41,23 @@ pub fn sort<R: Record>(records: &mut Vec<R>, spare: &mut Vec<R>) {
     ) {
         std::mem::swap(records, spare);
     }
+}
+
+/// A stable sort by a few `bits` of the high words alone.
+pub fn sort_by_bits<R: Record>(
+    records: &mut Vec<R>,
+    spare: &mut Vec<R>,
+    sizes: &mut Vec<u32>,
+    bits: Range<u32>,
+) {
+    let digits = 1 << bits.len();
+    let digit = |record: R| (record.high_word() >> bits.start) as usize & (digits - 1);
+    sizes.clear();
+    sizes.resize(digits, 0);
+    records.iter().for_each(|&record| sizes[digit(record)] += 1);
+    spare.resize(records.len(), R::default());
+    scatter(records, spare, sizes, digit);
+    std::mem::swap(records, spare);
 }
 
 /// Returns whether the result is in `spare`.

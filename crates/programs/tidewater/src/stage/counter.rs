@@ -34,8 +34,6 @@ use crate::{
 const SMALL_BUCKET_KMERS_MAX: usize = 1 << 15;
 /// A batch of halves ends with the neighbourhood in which it reaches this many k-mers.
 const BATCH_KMERS: usize = 1 << 9;
-/// A batch starts a new section of its class, if the last has this many k-mers.
-const SECTION_KMERS: usize = 1 << 9;
 /// A guess at the halves of a large bucket. It only sets how many partitions they are scattered to.
 const HALVES_EXPECTED: u64 = 1 << 20;
 
@@ -94,11 +92,6 @@ impl<'a, S: SliceSink> KmerCounter<'a, S> {
         self.super_kmers.push((super_kmer, weight));
         self.kmers += super_kmer.len() as usize;
         Ok(())
-    }
-
-    pub fn finish(mut self) -> Result<S, Fault> {
-        self.end_bucket()?;
-        self.batch.slicer.finish()
     }
 
     /// Gives the sink all that it has. Only later buckets may follow.
@@ -273,9 +266,7 @@ fn classify(kmers: &[u64], counts: &[u64], min_count: u64, [solid, weak]: &mut [
     let (mut solids, mut weaks) = (solid.len(), weak.len());
     let new_solids = counts.iter().filter(|&&count| count >= min_count).count();
     for (class, new) in [(&mut *solid, new_solids), (&mut *weak, counts.len() - new_solids)] {
-        if class.len() >= class.seams.last().map_or(0, |&seam| seam as usize) + SECTION_KMERS {
-            class.seams.push(class.len() as u32);
-        }
+        class.note_seam();
         class.kmers.resize(class.len() + new + 1, Kmer(0));
         class.counts.resize(class.kmers.len(), 1);
     }

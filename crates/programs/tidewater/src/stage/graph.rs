@@ -160,6 +160,9 @@ impl<'a> Digester<'a> {
         if self.leaf.is_some_and(|leaf| leaf.bucket != bucket) {
             self.end_bucket()?;
         }
+        if self.leaf.is_none() {
+            self.ends.start_bucket(paths.is_cut);
+        }
         let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
         self.digest.degrees[1][1] += inner_junctions;
         self.digest.overlaps += inner_junctions;
