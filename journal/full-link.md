@@ -27,7 +27,8 @@ What is missing of 96% is the time to cut the first parts and to save the last, 
 
 **At this rate the window adds nothing to borrowing.** It is for faster links, where a part spends longer on a notary's core than on the link, and for notaries with links of their own.
 In the simulator's model of it, with a second for each save, 3 or 48 notaries fill over 90% of 100 Mbit/s and of 1 Gbit/s, and 48 fill over 90% of 10 Gbit/s.
-The window is at most 256 MiB for each notary, and 2 GiB in all, so three notaries cannot fill 10 Gbit/s.
+The window is at most 256 MiB for each notary, and 2 GiB in all, so three notaries cannot fill 10 Gbit/s. A pipe's largest parts take a notary's core for 2.6 s, in which that link carries 3.2 GB.
+So both limits grow with the client's threads, from 16 to twice as much at 32.
 
 **On notaries with links of their own and small parts, it seems to cost a little:** see [the calm job here](slow-notaries.md#measurements).
 

@@ -14,6 +14,8 @@ const NARROW_PARTS: usize = 16;
 const NARROW_BYTES: usize = 256 << 20;
 /// At 64 MiB a part this keeps 32 cores busy, which tally 20 Gbit/s.
 const NOTARIES_COUNTED_MAX: usize = 8;
+/// A client with more threads than this makes parts faster than that many are saved, and has the memory for up to twice as many.
+const THREADS_USUAL: usize = 16;
 
 /// The parts that a client has begun to send, and that are not yet saved.
 #[derive(Clone, Debug)]
@@ -28,9 +30,10 @@ pub struct UploadWindow {
 }
 
 impl UploadWindow {
-    /// An empty window, for a grid with so many notaries.
-    pub fn new(notaries: usize) -> Self {
-        let width_max = notaries.clamp(1, NOTARIES_COUNTED_MAX) as f64;
+    /// An empty window, for a grid with so many notaries, and a client with so many threads.
+    pub fn new(notaries: usize, threads: usize) -> Self {
+        let times = (threads as f64 / THREADS_USUAL as f64).clamp(1.0, 2.0);
+        let width_max = notaries.clamp(1, NOTARIES_COUNTED_MAX) as f64 * times;
         Self { width: 1.0, width_max, parts: 0, bytes: 0, quickest: BTreeMap::new() }
     }
 
@@ -85,7 +88,7 @@ mod tests {
     fn the_window_widens_until_parts_queue_however_long_a_save_takes() {
         for (part_bytes, narrow) in [(1 << 20, 16), (64 << 20, 4)] {
             for quick in [Duration::from_millis(10), Duration::from_secs(1000)] {
-                let window = &mut UploadWindow::new(3);
+                let window = &mut UploadWindow::new(3, 4);
                 let widths = [1, 2, 2, 4, 4].map(|times| round(window, part_bytes, Some(times * quick)));
                 assert_eq!(widths, [1, 2, 3, 3, 1].map(|width| width * narrow));
             }
@@ -94,7 +97,7 @@ mod tests {
 
     #[test]
     fn parts_that_were_saved_already_do_not_make_the_others_look_slow() {
-        let (window, took) = (&mut UploadWindow::new(8), Some(Duration::from_secs(60)));
+        let (window, took) = (&mut UploadWindow::new(8, 4), Some(Duration::from_secs(60)));
         assert_eq!([None, took, took].map(|took| round(window, 64 << 20, took)), [4, 8, 16]);
     }
 }

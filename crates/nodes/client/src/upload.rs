@@ -254,14 +254,24 @@ impl Uploader {
         match input {
             MeasuredInput::Files(files) => match self.grouped_packing(input, options).await {
                 Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
-                None => self.send(Cutter::start(program, files, cutting, options, &self.progress)).await,
+                None => {
+                    self.send(
+                        Cutter::start(program, files, cutting, options, &self.progress),
+                        options.threads,
+                    )
+                    .await
+                }
             },
             MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options).await,
         }
     }
 
-    async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        let window = UploadWindow::new(self.notaries.ids().len());
+    async fn send(
+        &self,
+        mut cutter: Cutter,
+        threads: usize,
+    ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
+        let window = UploadWindow::new(self.notaries.ids().len(), threads);
         // The next part is not taken from the cutter until this one has room.
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));

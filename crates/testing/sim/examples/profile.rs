@@ -8,7 +8,7 @@ use std::{path::PathBuf, time::Duration};
 
 use assay_sim::{
     ATTACKS, Behaviour, Spread,
-    profile::{Costs, Liars, Profile, Start},
+    profile::{Costs, Exodus, Liars, Profile, Start},
 };
 use assay_tidewater::plan::Overrides;
 use clap::{
@@ -108,6 +108,9 @@ struct Options {
     /// The share of the workers that is replaced in an hour
     #[arg(long)]
     churn: Option<f64>,
+    /// This share of the workers loses power so long after the upload began. They may be back with their disks after a further time
+    #[arg(long, num_args = 2..=3, value_names = ["SHARE", "AT_S", "FOR_S"])]
+    exodus: Option<Vec<f64>>,
     /// Takes the fleet's size and the job's widths and bytes from this output of `assay lab bench --json`, and compares
     #[arg(long, value_name = "FILE")]
     like: Option<PathBuf>,
@@ -212,6 +215,8 @@ impl Options {
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
         (profile.sites, profile.slow_notary) = (self.sites, self.slow_notary);
         profile.churn_per_hour = self.churn.unwrap_or(profile.churn_per_hour);
+        profile.exodus =
+            self.exodus.as_ref().map(|it| Exodus { share: it[0], at_s: it[1], for_s: it.get(2).copied() });
         if let Some(given) = &self.resolution {
             let timing = &mut profile.timing;
             [timing.tick, timing.review, timing.chunk] = [0, 1, 2].map(|at| Duration::from_millis(given[at]));
@@ -276,8 +281,8 @@ fn main() {
     if !options.quiet {
         let stages =
             profile.job.stages.iter().map(|it| format!(" {:>17}", format!("{} {}", it.tasks, it.name)));
-        println!("{:>16} {:>12} {:6} committed/proven/running", "workers'", "notaries'", "");
-        println!("seconds  uplinks    out    in redone{}", stages.collect::<String>());
+        println!("{:>16} {:>12} {:14} committed/proven/running", "workers'", "notaries'", "");
+        println!("seconds  uplinks    out    in redone  end at{}", stages.collect::<String>());
     }
     let run = profile.watch(options.seed, |sample| {
         if !options.quiet {
@@ -312,6 +317,7 @@ fn main() {
         "no table proven for {:.0} s at most; {} rescues; made again while still held, by stage: {:?}",
         run.standstill_seconds, run.rescues, run.copies
     );
+    println!("the workers sent {:.1} GB in all", run.wire_bytes_from_workers / 1e9);
     println!("notaries' share of the runs, by input bytes: {:.4}", run.notary_run_share);
     println!("{:.2} of the roofline: {}", run.time_vs_roofline(), run.roofline);
     println!("from a third of the way on: {}", run.eta_errors);

@@ -60,6 +60,8 @@ pub struct Profile {
     pub slow_notary: Option<f64>,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
+    /// Many of them may go at once.
+    pub exodus: Option<Exodus>,
     /// A tenth of the lines are under a fifth of the median, a quarter halve in mid-job, and a tenth of the PCs sleep.
     pub has_failing_lines: bool,
     /// The hostile workers.
@@ -82,6 +84,17 @@ pub struct Profile {
     pub start: Start,
     /// A job of 1 MB is submitted this many seconds after the large one.
     pub small_job_at: Option<f64>,
+}
+
+/// A share of the workers loses power at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Exodus {
+    /// From 0 to 1.
+    pub share: f64,
+    /// The seconds since the upload began.
+    pub at_s: f64,
+    /// They are back with their disks after so many seconds, if ever.
+    pub for_s: Option<f64>,
 }
 
 /// How an upload's parts follow each other.
@@ -203,6 +216,7 @@ impl Profile {
             churn_per_hour: 0.2 * 3600.0 / unchecked_seconds,
             liars: Liars::Listed(vec![Behaviour::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
             slow_notary: None,
+            exodus: None,
             has_failing_lines: false,
             liars_rejoin_every: None,
             upload_cores: 4,
@@ -424,6 +438,7 @@ impl Profile {
         let cpu_seconds = self.bases() / f64::from(parts) * self.costs.client_ns * 1e-9;
         let sender = Sender {
             notaries,
+            threads: self.upload_cores as usize,
             parts: parts as usize * times,
             part_bytes: part_bytes as usize,
             cut_seconds: cpu_seconds / f64::from(self.upload_cores),

@@ -66,6 +66,8 @@ pub struct RunReport {
     pub pieces_fetched: u64,
     /// Payload that workers sent to workers.
     pub bytes_between_workers: u64,
+    /// All that left the workers' lines.
+    pub wire_bytes_from_workers: f64,
     /// Payload that workers sent to notaries, for workers who could not reach them.
     pub bytes_forwarded: u64,
     /// All that left the workers' lines, over one copy of the outputs.
@@ -126,6 +128,8 @@ struct Running<'a> {
     workers: Vec<NodeIndex>,
     hostile: Vec<NodeIndex>,
     replaced: u32,
+    /// Those who have left in the exodus, once that has come, until they are back.
+    away: Option<Vec<NodeIndex>>,
     /// How long the upload takes if nothing else is on the link.
     upload_seconds: f64,
     /// What the links had carried, at regular times since the upload began.
@@ -235,6 +239,7 @@ impl Profile {
             convictions: grid.ledger().convictions().len(),
             pieces_fetched: totals.pieces_fetched,
             bytes_between_workers: totals.bytes_between_workers,
+            wire_bytes_from_workers: totals.wire_bytes_from_workers,
             bytes_forwarded: totals.bytes_forwarded,
             wire_over_payload: totals.wire_bytes_from_workers / payload as f64,
             operator_sent_times: totals.bytes_from_notaries as f64 / self.job.input_bytes as f64,
@@ -268,6 +273,7 @@ impl<'a> Running<'a> {
             workers,
             hostile,
             replaced: 0,
+            away: None,
             upload_seconds: 0.0,
             carried: Vec::new(),
             sample_every_s: profile.floor_seconds(seed) / LINK_SAMPLES_PER_FLOOR,
@@ -411,6 +417,18 @@ impl<'a> Running<'a> {
             self.grid.power_off(self.workers[slot], true);
             self.workers[slot] = self.grid.add_worker(machine, Behaviour::Honest);
             self.replaced += 1;
+        }
+        let Some(exodus) = self.profile.exodus.filter(|it| seconds >= it.at_s) else { return };
+        let Self { away, grid, workers, rng, .. } = self;
+        let away = away.get_or_insert_with(|| {
+            let leavers =
+                workers.iter().copied().filter(|&it| grid.nodes[it].is_up && rng.random_bool(exodus.share));
+            let leavers: Vec<_> = leavers.collect();
+            leavers.iter().for_each(|&it| grid.power_off(it, false));
+            leavers
+        });
+        if exodus.for_s.is_some_and(|for_s| seconds >= exodus.at_s + for_s) {
+            away.drain(..).filter(|it| workers.contains(it)).for_each(|it| grid.restart(it));
         }
     }
 

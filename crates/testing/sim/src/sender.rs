@@ -9,6 +9,7 @@ use assay_fetch::UploadWindow;
 /// A client with its input, and the notaries that it sends to.
 pub(crate) struct Sender {
     pub notaries: usize,
+    pub threads: usize,
     pub parts: usize,
     pub part_bytes: usize,
     /// How long the client's cores, together, take to read and pack one part.
@@ -28,7 +29,7 @@ struct Part {
 impl Sender {
     /// The seconds after which one part is saved, two are, and so on.
     pub fn saved_at(&self) -> Vec<f64> {
-        let mut window = UploadWindow::new(self.notaries);
+        let mut window = UploadWindow::new(self.notaries, self.threads);
         let (mut sending, mut saving) = (VecDeque::<Part>::new(), VecDeque::<Part>::new());
         let (mut now, mut next_cut, mut unsent, mut saved) = (0.0, self.cut_seconds, self.parts, Vec::new());
         while saved.len() < self.parts {
@@ -68,11 +69,28 @@ mod tests {
             let send_seconds = 537.0 / mbit;
             for cut_seconds in [send_seconds / 2.0, send_seconds * 2.0] {
                 let (parts, part_bytes, save_seconds) = (1000, 64 << 20, 1.0);
-                let saved = Sender { notaries, parts, part_bytes, cut_seconds, send_seconds, save_seconds }
-                    .saved_at();
+                let saved = Sender {
+                    notaries,
+                    threads: 16,
+                    parts,
+                    part_bytes,
+                    cut_seconds,
+                    send_seconds,
+                    save_seconds,
+                }
+                .saved_at();
                 let busy = 1000.0 * f64::max(send_seconds, cut_seconds) / saved[999];
                 assert!(saved.is_sorted() && (0.9..1.0).contains(&busy), "{notaries}, {mbit}: {busy}");
             }
         }
+    }
+
+    #[test]
+    fn a_large_client_fills_ten_gigabits_with_a_pipes_largest_parts() {
+        let (parts, part_bytes, send_seconds, save_seconds) = (2000, 80 << 20, 0.07, 2.7);
+        let cut_seconds = send_seconds / 2.0;
+        let sender =
+            Sender { notaries: 10, threads: 32, parts, part_bytes, cut_seconds, send_seconds, save_seconds };
+        assert!(2000.0 * send_seconds / sender.saved_at()[1999] > 0.9);
     }
 }

@@ -16,6 +16,8 @@ pub struct TimelineRow {
     pub stages: Vec<[u32; 3]>,
     /// Outputs made again so far, because their holders were lost or slow.
     pub regenerated: u64,
+    /// The time left, by the scheduler's forecast.
+    pub eta_s: Option<u64>,
     /// Payload, as a share of all workers' uplinks.
     pub worker_uplinks: f64,
     /// Payload, as a share of the notaries' links: outwards, then inwards.
@@ -37,6 +39,7 @@ impl TimelineRow {
             seconds,
             stages: stages.map(|(at, counts)| [counts.committed, counts.proven, running(at)]).collect(),
             regenerated: job.progress.regenerated,
+            eta_s: activity.jobs.get(&id).and_then(|job| job.forecast?.eta_s),
             worker_uplinks: moved(|it| it.bytes_between_workers + it.bytes_to_notaries)
                 / capacity(false, MachineModel::up_bytes_per_s),
             notary_links: [
@@ -52,6 +55,8 @@ impl fmt::Display for TimelineRow {
         let [workers, from, to] =
             [self.worker_uplinks, self.notary_links[0], self.notary_links[1]].map(|share| 100.0 * share);
         write!(out, "{:7.0} {workers:7.0}% {from:5.0}% {to:4.0}% {:6}", self.seconds, self.regenerated)?;
+        let end = self.eta_s.map(|eta_s| format!("{:.0}", self.seconds + eta_s as f64));
+        write!(out, " {:>7}", end.unwrap_or_default())?;
         self.stages.iter().try_for_each(|[committed, proven, running]| {
             write!(out, " {:>17}", format!("{committed}/{proven}/{running}"))
         })

@@ -168,7 +168,7 @@ impl Uploader {
         tokio::select! {
             biased;
             Err(unrecorded) = self.record(recording) => Err(unrecorded.into()),
-            sent = self.send(Cutter { parts, thread }) => sent,
+            sent = self.send(Cutter { parts, thread }, options.threads) => sent,
             never = self.follow_rates(latest_rates) => match never {},
             never = self.show_grouping(&read, &sent_bytes) => match never {},
         }

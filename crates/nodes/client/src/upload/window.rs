@@ -16,8 +16,8 @@ pub struct InFlight {
 }
 
 impl UploadWindow {
-    pub fn new(notaries: usize) -> Self {
-        Self { state: watch::Sender::new(assay_fetch::UploadWindow::new(notaries)) }
+    pub fn new(notaries: usize, threads: usize) -> Self {
+        Self { state: watch::Sender::new(assay_fetch::UploadWindow::new(notaries, threads)) }
     }
 
     /// Waits for room. Only one caller may wait at a time.
