@@ -44,14 +44,19 @@ const DISK_PER_REDUCED_BASE: u64 = 2;
 const DISK_BYTES_ASSUMED: u64 = 20_000_000_000;
 /// The most tasks on either side of the shuffle that are made for the sake of memory, or on a guess of the size.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
-/// There is a piece for each mapper and reducer. The tables of 16 million take 640 MB of each notary's memory.
-const REDUCERS_MAX: u64 = 4_000;
+/// There is a piece for each mapper and reducer, and each costs a request. With this many bases, that is a hundredth of the piece's work.
+const PIECE_BASES_AMPLE: u64 = 595_000;
+/// Pieces are smaller than that only for the sake of tasks that are quick on one line, of which there may be so many.
+const SMALL_TASKS: RangeInclusive<u64> = 1_000..=4_000;
+/// Where the notaries' links are the limit, this many tasks for each line that they carry are quick enough: one takes its line a few
+/// hundredths of the job's time. See journal/widths.md.
+const TASKS_PER_LINE_OF_LINK: u64 = 24;
 const MAPPERS_MAX: u64 = 8_000;
 /// An early job may get this many mappers, or twice those that were planned.
 const MAPPERS_CEILING_MIN: u64 = 10_000;
-/// The ledger takes a job of this many pieces. Reducers that must be more for the disks' sake leave room for an early job's mappers.
+/// The ledger takes a job of this many pieces. The reducers leave room for an early job's mappers.
 const PIECES_MAX: u64 = 64_000_000;
-const REDUCERS_FOR_DISKS_MAX: u64 = PIECES_MAX / MAPPERS_CEILING_MIN;
+const REDUCERS_MAX: u64 = PIECES_MAX / MAPPERS_CEILING_MIN;
 /// A shuffle is about this many times the tables and shards that notaries read. So with as many times the lines that fill
 /// their links, it keeps up with them. More mappers than that only give a job more holders to lose.
 const SHUFFLE_OVER_TABLES: u64 = 3;
@@ -112,6 +117,12 @@ impl FleetSize {
         if usable > PIPE_REDUCERS.into() { 2 * PIPE_REDUCERS } else { PIPE_REDUCERS }
     }
 
+    /// The most tasks on either side of a shuffle that are worth their pieces.
+    fn width_worthwhile(self, bases: u64) -> u64 {
+        let for_link = u64::from(self.lines_per_link) * TASKS_PER_LINE_OF_LINK;
+        (bases / PIECE_BASES_AMPLE).isqrt().max(for_link.clamp(*SMALL_TASKS.start(), *SMALL_TASKS.end()))
+    }
+
     /// The most bases with which a task fits a volunteer's disk.
     fn task_bases_max(self, disk_per_base: u64) -> u64 {
         (self.disk_bytes.unwrap_or(DISK_BYTES_ASSUMED) / disk_per_base).max(1)
@@ -155,15 +166,16 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 /// Plans a job of about `bases` bases, before its input is cut.
 pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> DraftPlan {
     let (workers, slots) = (u64::from(fleet.workers), u64::from(fleet.workers.max(fleet.cores)));
-    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE).min(SHUFFLE_WIDTH_MAX);
+    let worthwhile = fleet.width_worthwhile(bases);
+    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE).min(SHUFFLE_WIDTH_MAX).min(worthwhile);
     let within_bounds = |tasks: u64, most| tasks.min(bases / TASK_BASES_MIN).clamp(1, most) as u32;
     let most_for_fleet = slots * TASKS_PER_SLOT.end();
 
     let for_lines = (bases / REQUEST_BASES).isqrt().min(workers * REDUCERS_PER_WORKER);
     let for_cores = (bases / DIAL_BASES).isqrt().min(most_for_fleet);
-    let reducers = within_bounds(for_lines.max(for_cores).max(for_memory), REDUCERS_MAX);
-    let for_disks = within_bounds(fleet.tasks_for(bases, DISK_PER_REDUCED_BASE), REDUCERS_FOR_DISKS_MAX);
-    let reducers = overrides.reducers.unwrap_or(reducers.max(for_disks));
+    let reducers = for_lines.max(for_cores).max(for_memory).min(worthwhile);
+    let reducers = reducers.max(fleet.tasks_for(bases, DISK_PER_REDUCED_BASE));
+    let reducers = overrides.reducers.unwrap_or(within_bounds(reducers, REDUCERS_MAX));
 
     let affordable = bases / PIECE_BASES_COMFORTABLE / u64::from(reducers.max(1));
     let for_fleet = affordable.clamp(workers * TASKS_PER_SLOT.start(), most_for_fleet);
@@ -171,7 +183,8 @@ pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides)
     let for_disks = fleet.tasks_for(bases, DISK_PER_MAPPED_BASE);
     let even = for_fleet.max(for_memory).max(for_disks).next_multiple_of(workers.max(1));
     let most = most_for_fleet.min(u64::from(fleet.lines_per_link) * SHUFFLE_OVER_TABLES);
-    let most = most.max(SHUFFLE_WIDTH_MAX).max(reducers.into()).max(for_disks).min(MAPPERS_MAX);
+    let most = most.max(SHUFFLE_WIDTH_MAX.max(reducers.into()).min(worthwhile));
+    let most = most.max(for_disks).min(MAPPERS_MAX);
     let mappers = overrides.mappers.unwrap_or(within_bounds(even, most));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
@@ -218,7 +231,7 @@ pub fn finish_for_pipes(
     let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
     let reducers = reducers_among(tallied, wanted.stage(SHUFFLE).tasks);
     // The parts were cut for no more mappers than this, and more would be uneven.
-    let cut_for = REDUCERS_MAX.max(tallied.stage(COUNT).tasks.into());
+    let cut_for = u64::from(tallied.stage(COUNT).tasks).max(*SMALL_TASKS.end());
     let most_mappers = cut_for.max(fleet.tasks_for(bases_max(part_sizes), DISK_PER_MAPPED_BASE));
     let most_mappers = most_mappers.min(wanted.stage(COUNT).tasks.into()) as u32;
     let mappers = overrides.mappers.unwrap_or(most_mappers.min(part_sizes.len().max(1) as u32));

@@ -184,7 +184,8 @@ impl<'a> LocalExecutor<'a> {
             sizes.push(0);
             outputs.push(self.run(job, TaskId::new(COUNT, 0), &[], 0)?);
         }
-        let fleet = FleetSize { workers: 1, cores: self.threads as u32, ..FleetSize::default() };
+        let fleet =
+            FleetSize { workers: 1, cores: self.threads as u32, lines_per_link: u32::MAX, disk_bytes: None };
         let usual = plan::draft(params, 4 * sizes.iter().sum::<u64>(), fleet, Overrides::default()).pipeline;
         (widths.mappers, widths.graph_tasks) =
             (Some(outputs.len() as u32), Some(usual.stage(plan::GRAPH).tasks));

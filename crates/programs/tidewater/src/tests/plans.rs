@@ -323,6 +323,17 @@ fn there_are_more_than_four_thousand_mappers_only_if_the_shuffle_needs_their_lin
 }
 
 #[test]
+fn behind_a_scarce_link_the_widths_follow_the_job_and_pieces_stay_large() {
+    let widths = [1.0, 2.0, 8.0, 20.0, 100.0].map(|terabytes| {
+        let fleet = FleetSize { workers: 25_000, cores: 100_000, lines_per_link: 50, disk_bytes: None };
+        let bases = plan::estimate_bases((terabytes * 1e12) as u64, b"@");
+        let pipeline = plan::draft(Params::default(), bases, fleet, Overrides::default()).pipeline;
+        [COUNT, plan::SHUFFLE].map(|stage| pipeline.stage(stage).tasks)
+    });
+    assert_eq!(widths, [[1200; 2], [1265; 2], [2530; 2], [4000; 2], [8000, 6400]]);
+}
+
+#[test]
 fn a_pipeline_of_another_shape_or_version_does_not_load() {
     let ours = plan::draft(Params::default(), 0, FleetSize::default(), Overrides::default()).pipeline;
     let (mut newer, mut no_witness, mut even_k) = (ours.clone(), ours.clone(), ours);

@@ -110,11 +110,11 @@ impl Profile {
 impl Costs {
     /// `ocean` reads. What notaries fetch and the seal's time are measured by tidewater's `full_buckets` example for 9.5 Tbases. A packed
     /// witness holds its shard, so `witness` is what it has beyond that one's size. Grouped parts are as in `journal/read-coder.md`. Their
-    /// shuffle has not been measured at this size, and is taken to be no smaller.
+    /// shuffle is as in `journal/widths.md`.
     pub const OCEAN: Self = Self {
         input: 0.2594,
         shuffle: 0.594,
-        if_grouped: Some([0.099, 0.594]),
+        if_grouped: Some([0.099, 0.30]),
         solid: 0.087,
         witness: 0.140 - 0.087,
         shard: 0.087,
@@ -124,7 +124,7 @@ impl Costs {
     };
     /// Likewise for `soil` reads, with the times of `ocean`.
     pub const SOIL: Self = Self {
-        if_grouped: Some([0.161, 0.594]),
+        if_grouped: Some([0.161, 0.45]),
         solid: 0.14,
         witness: 0.253 - 0.14,
         shard: 0.14,
@@ -132,7 +132,7 @@ impl Costs {
     };
     /// Likewise for `natural` reads.
     pub const NATURAL: Self = Self {
-        if_grouped: Some([0.042, 0.594]),
+        if_grouped: Some([0.042, 0.15]),
         solid: 0.045,
         witness: 0.063 - 0.044,
         shard: 0.044,
