@@ -11,7 +11,7 @@ All figures are simulated, with liars and churn, unless they say otherwise.
 - **The window.** The reducers that run, and those whose seals have not begun, are twice what the link carries in one reducer's lead time. That time is
   the median from a start to an output, so the window opens by itself when mappers are slow to be made again. Late attempts and outputs that are being
   read do not count, so neither stallers nor slow senders can fill it.
-- **It applies** only if the link needs twice as long for the outputs as a holder needs to send its share of the shuffle. `homes` is never paced.
+- **It is wider if the shuffle is slow.** A holder should be able to send its part in half of the link's time. What it could not is the share of the reducers that start at once. `homes` is never paced, since its link is not scarce.
 - **A pipe seems short at first,** and then all its reducers start. Those beyond twice the window are ended while the upload lasts.
 - **A paced queue is no sign of a busy fleet.** Rivals and copies are ordered as on an idle one. Such a shuffle has no quotas, and lowers no line's record.
 - **Failures are forgotten** when an output is lost that had served for three times an attempt and a lease, and was never slow. A reducer that
@@ -53,7 +53,16 @@ The full `tidewater-1g` took 6.75 hours, or 1.16 rooflines, on seed 1 and with a
 ## On real processes
 `assay lab bench commons --legs hostile --bases 250M --workers 20 --site-link 2 --notaries 3 --churn 10 --seed 41`, once, on cores that other work kept full, and before the rules for slow
 notaries and busy seals. It took 477 s and had the right root. The window held back 12 of the 80 reducers until half of the tables were proven, and notaries did 0.9% of the work.
-**That window was about twice as wide as it should be.** Until a table exists, the bytes to check are guessed at a quarter of the shuffle, and a grouped shuffle is small.
+That window was about twice as wide as it should be, for the first of the reasons below.
+
+## On real machines
+In [the run of 0.5 TB](where-time-goes.md), all 1,920 reducers started at once. The simulator does the same with that run's sizes, and takes 747 s where it took 714. There were two causes:
+
+1. **The bytes to check were guessed at a quarter of the shuffle,** until a table existed. Grouping halves the shuffle, and leaves those bytes as they are. The guess was 23 GB, and the truth 34. It now goes by the unpacked input.
+2. **The rule was all or nothing.** It applied if the link needed twice as long as a holder. By the guess that was 192 s against 109, so nothing was paced. Now the window widens by degrees below that mark.
+
+With both, and [the new widths](widths.md), that simulated job has about 390 of 1,128 reducers under way during its upload. It takes 790 s against 779 (three seeds and two, with a review every 2.5 s), and makes 930 outputs again, against 1,530.
+Its window stays wide afterwards. A worker leaves every 4.5 s, so some mapper is nearly always being made again, and reducers end in waves.
 
 ## What failed, and wrong guesses
 - **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
@@ -68,7 +77,7 @@ notaries and busy seals. It took 477 s and had the right root. The window held b
   against that was off, because bursts of reports had put the link's best rate at three times its capacity. Now that rate is bounded, and a holder
   of under a sixteenth of what a seal lacks is not judged. With one fleet an hour, the tenth went from 27,000 s to 23,416 (seed 1, with the idle-fleet rule too).
 - **Twice the reducers for 100 TB gain little.** At 10 Gbit/s a tenth ends 9,002 s after its upload with 768 reducers, and 9,249 s with 384 (seed 1). They would
-  double the 48 million pieces, which the ledger's bound of 64 million does not allow. So the planner's widths are as they were. No notary's memory was measured with 8,000.
+  double the 48 million pieces, which the ledger's bound of 64 million does not allow. [The planner stops at 6,400](widths.md).
 
 ## What is left
 - A notary still runs each reducer whose seal a liar has broken. That is nearly all of the notaries' share of the work.

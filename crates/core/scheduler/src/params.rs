@@ -149,6 +149,8 @@ pub const CREDIBLE_SIZE_FACTOR: u64 = 4;
 /// Until a stage has an output, the first stage is taken to write this many times what it reads, and a later stage
 /// this many times less.
 pub const GROWTH_ASSUMED: u64 = 4;
+/// Until then, seals are taken to read this share of a job's unpacked input. For k-mers it is from a quarter to all of it.
+pub const SEALED_OVER_INPUT_ASSUMED: f64 = 0.55;
 /// Estimates take a stage to write at most this many times what it reads, or else this many bytes a task.
 pub const GROWTH_BELIEVED: u64 = 16;
 pub const OUTPUT_BYTES_BELIEVED: u64 = 1 << 20;

@@ -10,7 +10,9 @@ use assay_liveness::LEASE;
 
 use super::{estimate, seals};
 use crate::{
-    params::{DOWNLINK_WIDTH, GROWTH_ASSUMED, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK, UPLINK_ASSUMED},
+    params::{
+        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK, SEALED_OVER_INPUT_ASSUMED, UPLINK_ASSUMED,
+    },
     state::{AttemptState, State},
 };
 
@@ -35,20 +37,29 @@ pub(crate) fn is_too_early(state: &State, job: &Job, attempt: &AttemptState) -> 
 }
 
 fn window(state: &State, job: &Job, reducers: u8) -> Option<u32> {
-    let mappers = job.pipeline.shuffled_from(reducers).filter(|_| is_paced(state, job, reducers))?;
+    let ahead = share_ahead(state, job, reducers)? * f64::from(job.pipeline.stage(reducers).tasks);
+    let mappers = job.pipeline.shuffled_from(reducers)?;
     let to_fill = lead_time_s(state, job, mappers, reducers) / link_s_each(state, job, reducers);
-    Some(REDUCER_WINDOW_MIN.max((REDUCERS_OVER_LINK * to_fill) as u32))
+    Some(REDUCER_WINDOW_MIN.max(ahead.max(REDUCERS_OVER_LINK * to_fill) as u32))
 }
 
-/// Whether a stage is reducers that are proven one by one, and the link needs far longer for them than their shuffle takes.
+/// Whether a stage is reducers whose shuffle has time to spare while the link takes their outputs.
 pub(crate) fn is_paced(state: &State, job: &Job, reducers: u8) -> bool {
-    let (stage, fleet) = (job.pipeline.stage(reducers), state.throughput.fleet());
+    share_ahead(state, job, reducers) == Some(0.0)
+}
+
+/// The share of a shuffle that cannot wait for the link, since its holders could not be sure to send it while that is at work.
+/// `None` unless the stage is reducers that are proven one by one, over a scarce link.
+fn share_ahead(state: &State, job: &Job, reducers: u8) -> Option<f64> {
+    let (stage, mappers) = (job.pipeline.stage(reducers), job.pipeline.shuffled_from(reducers)?);
     // A user's kernel may compute for an hour on a few bytes.
     let is_built_in = stage.proof_method == ProofMethod::Seal && stage.budget.is_none();
-    let Some(mappers) = job.pipeline.shuffled_from(reducers).filter(|_| is_built_in) else { return false };
+    if !is_built_in || !state.throughput.fleet().is_notary_link_scarce() {
+        return None;
+    }
     let held_bytes = estimate::rounds(state, job, mappers) * estimate::kept_bytes(state, job, mappers) as f64;
     let link_s = link_s_each(state, job, reducers) * f64::from(stage.tasks);
-    fleet.is_notary_link_scarce() && link_s > REDUCERS_OVER_LINK * held_bytes / line_rate(state)
+    Some((1.0 - link_s / (REDUCERS_OVER_LINK * held_bytes / line_rate(state))).max(0.0))
 }
 
 fn link_s_each(state: &State, job: &Job, reducers: u8) -> f64 {
@@ -57,11 +68,12 @@ fn link_s_each(state: &State, job: &Job, reducers: u8) -> f64 {
 
 /// What the notaries read for each reducer, of its output and of those that are made from it.
 fn sealed_bytes(state: &State, job: &Job, reducers: u8) -> f64 {
+    let tasks = |stage| f64::from(job.pipeline.stage(stage).tasks);
     let read = (reducers..job.stages.len() as u8).filter(|&stage| seals::is_read(job, stage));
     if read.clone().any(|stage| state.stage(job.id, stage).output_bytes.get().is_none()) {
-        return (estimate::input_bytes(state, job, reducers) / GROWTH_ASSUMED) as f64;
+        // Grouping shrinks the input and the shuffle, and not what the seals read.
+        return SEALED_OVER_INPUT_ASSUMED * job.unpacked_bytes() as f64 / tasks(reducers);
     }
-    let tasks = |stage| f64::from(job.pipeline.stage(stage).tasks);
     let each =
         |it| estimate::output_bytes(state, job, it) as f64 * estimate::share_fetched_by_seals(state, job, it);
     read.map(|it| each(it) * tasks(it)).sum::<f64>() / tasks(reducers)

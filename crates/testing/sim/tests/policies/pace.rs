@@ -16,6 +16,21 @@ fn reducers_start_as_the_link_takes_their_outputs() {
     finish(&mut grid, job);
 }
 
+/// On real machines, every reducer of such a job was under way for the whole upload.
+#[test]
+fn where_a_shuffle_takes_nearly_as_long_as_the_link_only_its_first_reducers_start_early() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid.add_notary(MachineModel { down_mbit: 120.0, up_mbit: 1000.0, ..MachineModel::NOTARY });
+    add(&mut grid, 40, MachineModel::HOME);
+    let job = grid.open_upload(job(4e10, 40, 160));
+    grid.save_parts(job, 0..40);
+    grid.run_for(5 * MINUTE);
+    let running = grid.activity().jobs[&job].stages[1].running;
+    assert!((16..100).contains(&running), "{running}");
+    grid.acknowledge(job);
+    finish(&mut grid, job);
+}
+
 #[test]
 fn reducers_that_began_while_a_pipe_seemed_short_are_put_off() {
     let (mut grid, model) = (behind_a_slow_link(), job(4e9, 60, 120));
