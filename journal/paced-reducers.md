@@ -77,7 +77,7 @@ Its window stays wide afterwards. A worker leaves every 4.5 s, so some mapper is
   against that was off, because bursts of reports had put the link's best rate at three times its capacity. Now that rate is bounded, and a holder
   of under a sixteenth of what a seal lacks is not judged. With one fleet an hour, the tenth went from 27,000 s to 23,416 (seed 1, with the idle-fleet rule too).
 - **Twice the reducers for 100 TB gain little.** At 10 Gbit/s a tenth ends 9,002 s after its upload with 768 reducers, and 9,249 s with 384 (seed 1). They would
-  double the 48 million pieces, which the ledger's bound of 64 million does not allow. [The planner stops at 6,400](widths.md).
+  double the 48 million pieces, which the ledger's bound of 64 million does not allow. [The planner stops at 6,400 at most](widths.md).
 
 ## What is left
 - A notary still runs each reducer whose seal a liar has broken. That is nearly all of the notaries' share of the work.

@@ -12,7 +12,8 @@
 | 2 TB | The same | 1,265 by 1,265 | 1.6 |
 | 8 TB | The same | 2,530 by 2,530 | 6.4 |
 | 20 TB | The same | The same | 16 |
-| 100 TB, as files or of a declared size | 8,000 by 4,762 | 8,000 by 6,400 | 38, and now 51 |
+| 40 TB | The same | 5,657 by 5,657 | 32 |
+| 100 TB, as files or of a declared size | 8,000 by 4,762 | The same | 38 |
 
 [Smaller reducers](small-reducers.md) weighs a job's last output against its requests, in seconds of the uplinks. Behind a scarce link the uplinks have seconds to spare, and the last output is a small share of the job
 once there are many more tasks than the link carries lines. What the requests cost there is the volunteers' CPU and memory.
@@ -45,7 +46,8 @@ The reads were 80 Mbases. **The run was stopped** when all mappers were done and
 | The coordinator | 133 |
 | The notaries' disks, together | 16,000 |
 
-So 64 million pieces fit notaries of 2 GB. The planner stops at 6,400 reducers all the same: the ledger takes no more pieces, and 100 TB need 8,000 mappers to fit the default disk, or 10,000 if they are made during the upload.
+So 64 million pieces fit notaries of 2 GB. The ledger takes no more, and that is why 100 TB still get only 4,762 reducers on default disks, and at most 6,400 on larger ones.
+We first gave them 6,400. That left an early job 10,000 mappers, and a test showed that its last ones would then take 23 GB of a disk of 20.
 
 ## What is left
 - A pipe of unknown size gets at most 3,840 reducers, and on a fleet of 2,000 it gets that many however short it is. `--input-size` avoids both.

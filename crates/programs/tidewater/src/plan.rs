@@ -173,14 +173,16 @@ pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides)
 
     let for_lines = (bases / REQUEST_BASES).isqrt().min(workers * REDUCERS_PER_WORKER);
     let for_cores = (bases / DIAL_BASES).isqrt().min(most_for_fleet);
-    let reducers = for_lines.max(for_cores).max(for_memory).min(worthwhile);
+    let for_disks = fleet.tasks_for(bases, DISK_PER_MAPPED_BASE);
+    // An early job's mappers fit the disks only if there is room among the pieces for twice as many.
+    let beside_mappers = PIECES_MAX / (2 * for_disks.clamp(1, MAPPERS_MAX));
+    let reducers = for_lines.max(for_cores).max(for_memory).min(worthwhile).min(beside_mappers);
     let reducers = reducers.max(fleet.tasks_for(bases, DISK_PER_REDUCED_BASE));
     let reducers = overrides.reducers.unwrap_or(within_bounds(reducers, REDUCERS_MAX));
 
     let affordable = bases / PIECE_BASES_COMFORTABLE / u64::from(reducers.max(1));
     let for_fleet = affordable.clamp(workers * TASKS_PER_SLOT.start(), most_for_fleet);
     // With 80 mappers on 25 equal workers, the shuffle waits for the five uplinks that have a fourth.
-    let for_disks = fleet.tasks_for(bases, DISK_PER_MAPPED_BASE);
     let even = for_fleet.max(for_memory).max(for_disks).next_multiple_of(workers.max(1));
     let most = most_for_fleet.min(u64::from(fleet.lines_per_link) * SHUFFLE_OVER_TABLES);
     let most = most.max(SHUFFLE_WIDTH_MAX.max(reducers.into()).min(worthwhile));

@@ -11,7 +11,8 @@ use assay_liveness::LEASE;
 use super::{estimate, seals};
 use crate::{
     params::{
-        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK, SEALED_OVER_INPUT_ASSUMED, UPLINK_ASSUMED,
+        COMPUTE_RATE_ASSUMED, DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK,
+        SEALED_OVER_INPUT_ASSUMED, UPLINK_ASSUMED,
     },
     state::{AttemptState, State},
 };
@@ -81,13 +82,15 @@ fn sealed_bytes(state: &State, job: &Job, reducers: u8) -> f64 {
 
 /// The seconds from a reducer's start until its seal can begin. In a large fleet some mapper is always being made again, and is waited for.
 fn lead_time_s(state: &State, job: &Job, mappers: u8, reducers: u8) -> f64 {
-    let unhindered_s = |stage| {
-        let fetch_s =
-            estimate::input_bytes(state, job, stage) as f64 / (DOWNLINK_WIDTH as f64 * line_rate(state));
-        fetch_s + estimate::compute_s(state, job, stage)
-    };
+    let read_bytes = [mappers, reducers].map(|stage| estimate::input_bytes(state, job, stage) as f64);
+    // A mapper's measured time would include its wait for the link.
+    let mapping_s =
+        job.unpacked_bytes() as f64 / f64::from(job.expected_tasks(mappers)) / COMPUTE_RATE_ASSUMED;
+    let unhindered_s = read_bytes.iter().sum::<f64>() / (DOWNLINK_WIDTH as f64 * line_rate(state))
+        + mapping_s
+        + estimate::compute_s(state, job, reducers);
     let measured = state.stage(job.id, reducers).lead_time.get().unwrap_or_default();
-    (unhindered_s(mappers) + unhindered_s(reducers)).max(measured.as_secs_f64()) + LEASE.as_secs_f64()
+    unhindered_s.max(measured.as_secs_f64()) + LEASE.as_secs_f64()
 }
 
 /// What a typical uplink can carry. Readers' measurements would say what it is asked for, which is little while the notaries' link is the limit.

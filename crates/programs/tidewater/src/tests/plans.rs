@@ -324,13 +324,13 @@ fn there_are_more_than_four_thousand_mappers_only_if_the_shuffle_needs_their_lin
 
 #[test]
 fn behind_a_scarce_link_the_widths_follow_the_job_and_pieces_stay_large() {
-    let widths = [1.0, 2.0, 8.0, 20.0, 100.0].map(|terabytes| {
+    let widths = [1.0, 2.0, 8.0, 20.0, 40.0, 100.0].map(|terabytes| {
         let fleet = FleetSize { workers: 25_000, cores: 100_000, lines_per_link: 50, disk_bytes: None };
         let bases = plan::estimate_bases((terabytes * 1e12) as u64, b"@");
         let pipeline = plan::draft(Params::default(), bases, fleet, Overrides::default()).pipeline;
         [COUNT, plan::SHUFFLE].map(|stage| pipeline.stage(stage).tasks)
     });
-    assert_eq!(widths, [[1200; 2], [1265; 2], [2530; 2], [4000; 2], [8000, 6400]]);
+    assert_eq!(widths, [[1200; 2], [1265; 2], [2530; 2], [4000; 2], [5657; 2], [8000, 4762]]);
 }
 
 #[test]
