@@ -156,6 +156,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [split-copies](split-copies.md) | Three workers keep each mapper's input, so a long job sends it once. |
 | [paced-reducers](paced-reducers.md) | Reducers start as the notaries' link can take their outputs, and a departure is no failure. |
 | [site-queue](site-queue.md) | A full link at the site made every worker throttle itself. |
+| [probe-rounds](probe-rounds.md) | Probes from a large fleet would fill a share of the operator's link. |
 | [withheld-outputs](withheld-outputs.md) | Giving up on workers that keep their outputs from the notaries. |
 | [idle-cores](idle-cores.md) | Running a large mapper or reducer on the cores that no other task is using. |
 | [cheaper-trust](cheaper-trust.md) | Where the trusted side's CPU goes once reads are grouped, and why the aim of 0.75 was missed. |

@@ -1,7 +1,7 @@
 # Finding a line's rate, and yielding to its owner
 
 - **Problem.** The default upload limit was 10 Mbit/s. On a line of 2 it filled the modem's queue, so the owner waited 200 ms and more, and on a line of 40 it wasted three quarters.
-- **Decision.** There is no default limit. While it sends, a worker reads the notaries' clocks ten times a second, and a *governor* moves its one rate limiter so that the probes hardly wait.
+- **Decision.** There is no default limit. While it sends, a worker reads the notaries' clocks [up to ten times a second](probe-rounds.md), and a *governor* moves its one rate limiter so that the probes hardly wait.
 - **Result.** On a real `tbf` of 3 Mbit/s that can queue a second, the owner's median wait fell from 667 ms to between 1 and 28. When the owner uploads, the worker takes 3 to 4% of the line.
 - **Status.** Current. [Downloads](#downloads) are governed too.
 

@@ -106,10 +106,11 @@ impl Governor {
         let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
         let sent = rate_between(oldest, sample);
         self.is_busy = sent.is_some_and(|sent| sent > allowed.max(FIRST_RATE) / CUT_FACTOR_MAX);
+        // The first probe after a rest may have met a hiccup.
+        let Some(sent) = sent else { return };
         if median.queue > QUEUE_MAX {
             // A worker that is sending little has little to yield, so it can wait to see that this is no hiccup.
-            if sent.is_some_and(|sent| sent < allowed / CUT_FACTOR_MAX) && self.samples[0].queue <= QUEUE_MAX
-            {
+            if sent < allowed / CUT_FACTOR_MAX && self.samples[0].queue <= QUEUE_MAX {
                 return;
             }
             let left_at = |sample: Sample| Sample { at: sample.at + sample.queue, ..sample };
@@ -117,7 +118,6 @@ impl Governor {
                 self.cut(median.queue, delivered);
             }
         } else {
-            let Some(sent) = sent else { return };
             if self.samples.iter().all(|sample| sample.queue <= QUEUE_MAX) {
                 // More than was allowed are acknowledgements of a download, which are only estimated.
                 self.best = self.best.max(sent.min(allowed));

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Sample};
+use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Rounds, Sample};
 
 const MBIT: f64 = 125_000.0;
+/// The rest between rounds among 25,000 workers, which is the hardest case.
+const REST: Duration = Duration::from_millis(2500);
 const PACKET_BYTES: f64 = 1250.0;
 
 #[derive(Clone)]
@@ -16,6 +18,8 @@ struct Line {
     jitter_ms: f64,
     /// The share of the line that the worker has a use for, from the 10th second to the 20th.
     demand: f64,
+    /// The second at which it has a use for all of the line again, if not the 20th.
+    demand_until: u64,
     /// What the owner sends from the 20th second to the 40th.
     owner: Owner,
     /// How long each server's answers wait on the way to it, and on the way back, apart from this line's queue.
@@ -38,6 +42,7 @@ struct Moment {
     queue_ms: f64,
     sent_bytes: f64,
     lost_bytes: f64,
+    has_probed: bool,
 }
 
 impl Line {
@@ -50,6 +55,7 @@ impl Line {
             round_trip_ms,
             jitter_ms: 3.0,
             demand: f64::INFINITY,
+            demand_until: 20,
             owner: Owner::Idle,
             elsewhere_ms,
             governor: Governor::default,
@@ -74,6 +80,7 @@ impl Line {
         let (per_ms, mut queued, mut credit, mut total, mut window) =
             (self.bytes_per_second / 1000.0, 0.0f64, 0.0, 0.0, 0.0f64);
         let ms = |ms: f64| Duration::from_secs_f64(ms / 1000.0);
+        let mut rounds = Rounds::default();
         for now in 0..1000 * seconds {
             while let Some(answer) = answers.first_entry().filter(|answer| answer.key().0 <= now) {
                 let (server, probe, bytes, bytes_per_second) = answer.remove();
@@ -85,8 +92,12 @@ impl Line {
                     queue: gauges[server].measure(probe).up,
                 });
             }
-            if now % PROBE_PERIOD.as_millis() as u64 == 0 && self.random() > 0.01 {
-                let server = (now / PROBE_PERIOD.as_millis() as u64 % 3) as usize;
+            let turn = match (now / PROBE_PERIOD.as_millis() as u64, now % PROBE_PERIOD.as_millis() as u64) {
+                (first @ 0..3, 0) => Some(first as usize),
+                (_, 0) => rounds.turn(ms(now as f64), REST, [(&governor, total as u64); 2]),
+                _ => None,
+            };
+            if let Some(server) = turn.filter(|_| self.random() > 0.01) {
                 let [up, down] = self.elsewhere_ms[server].map(|wait| {
                     self.round_trip_ms as f64 / 2.0 + self.jitter() + if now > 1000 { wait } else { 0.0 }
                 });
@@ -104,7 +115,8 @@ impl Line {
 
             // The rate limiter lets bursts of 10 ms through, or one packet.
             let rate = governor.bytes_per_second() as f64;
-            let demand = if (10_000..20_000).contains(&now) { self.demand * per_ms } else { f64::INFINITY };
+            let is_wanting = (10..self.demand_until).contains(&(now / 1000));
+            let demand = if is_wanting { self.demand * per_ms } else { f64::INFINITY };
             credit += if now < 300 { 0.0 } else { (rate / 1000.0).min(demand) };
             let sent_bytes =
                 if credit >= (rate * 0.01).max(PACKET_BYTES) { std::mem::take(&mut credit) } else { 0.0 };
@@ -122,7 +134,12 @@ impl Line {
             let lost_bytes = (offered - self.buffer_ms * per_ms).max(0.0);
             window *= if lost_bytes > 0.0 { 0.7 } else { 1.0 };
             (queued, total) = ((offered - lost_bytes - per_ms).max(0.0), total + sent_bytes);
-            moments.push(Moment { queue_ms: queued / per_ms, sent_bytes, lost_bytes });
+            moments.push(Moment {
+                queue_ms: queued / per_ms,
+                sent_bytes,
+                lost_bytes,
+                has_probed: turn.is_some(),
+            });
         }
         Record { moments, bytes_per_second: self.bytes_per_second }
     }
@@ -139,6 +156,7 @@ struct Summary {
     used: f64,
     lost: f64,
     delay_p95_ms: f64,
+    probes_per_second: f64,
 }
 
 impl Record {
@@ -150,7 +168,9 @@ impl Record {
         let mut delays: Vec<_> = moments.iter().map(|it| it.queue_ms).collect();
         delays.sort_by(f64::total_cmp);
         let used = (sent - lost) / self.bytes_per_second / seconds.len() as f64;
-        let summary = Summary { used, lost: lost / sent, delay_p95_ms: delays[delays.len() * 95 / 100] };
+        let probes_per_second = sum(|it| it.has_probed.into()) / seconds.len() as f64;
+        let delay_p95_ms = delays[delays.len() * 95 / 100];
+        let summary = Summary { used, lost: lost / sent, delay_p95_ms, probes_per_second };
         assert!(is_good(&summary), "seconds {seconds:?}: {summary:.3?}");
     }
 }
@@ -179,6 +199,22 @@ fn a_rate_that_was_not_used_is_not_raised_beyond_the_line() {
         let record = Line { demand: 0.7, ..Line::of(20.0, seed) }.run(30);
         record.assert(15..20, |it| it.used > 0.65);
         record.assert(20..30, |it| it.used > 0.85 && it.lost < 0.01);
+    }
+}
+
+#[test]
+fn a_worker_that_trickles_probes_seldom_and_keeps_its_rate() {
+    for seed in SEEDS {
+        let record =
+            Line { demand: 0.01, demand_until: 300, jitter_ms: 5.0, ..Line::of(20.0, seed) }.run(320);
+        record.assert(12..300, |it| it.probes_per_second < 1.5);
+        record.assert(300..303, |it| it.used > 0.5 && it.probes_per_second > 9.0);
+        record.assert(303..320, is_a_good_guest);
+        // It has rested while its owner began, and then has much to send.
+        let record =
+            Line { demand: 0.01, demand_until: 30, owner: Owner::Upload, ..Line::of(2.0, seed) }.run(60);
+        record.assert(32..40, |it| it.used < 0.1);
+        record.assert(45..60, is_a_good_guest);
     }
 }
 

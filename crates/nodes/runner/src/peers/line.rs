@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Queues, Sample, SeenWaits, TURNS};
+use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Queues, Rounds, Sample, SeenWaits};
 use assay_https::Client;
 use assay_p2p::{ClockReading, Endpoint};
 use assay_protocol::Peer;
@@ -24,7 +24,15 @@ use crate::{
 pub const CLOCK_PATH: &str = "/clock";
 
 /// Moves the link's two rates for ever. `https` must be used for nothing else, so that no probe waits for a connection.
-pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notaries: &[Peer]) {
+///
+/// A line that is little used is probed once in each `heartbeat`, which grows with the fleet.
+pub async fn govern(
+    link: &PeerLink,
+    endpoint: &Endpoint,
+    https: Client,
+    notaries: &[Peer],
+    heartbeat: impl Fn() -> Duration,
+) {
     // A grid on this very machine is reached over no line.
     if notaries.iter().flat_map(|notary| &notary.addresses).all(|address| address.ip().is_loopback()) {
         return std::future::pending().await;
@@ -52,7 +60,8 @@ pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notarie
     // The first answers should find the line empty, so all are asked for at once.
     probes.extend((0..clocks.len()).map(|turn| probe(turn, [None; 2])));
     let passed = || up.bytes() + down.bytes();
-    let (mut turn, mut due, mut used_at, mut passed_bytes) = (0, started + PROBE_PERIOD, started, passed());
+    let (mut due, mut used_at, mut passed_bytes) = (started + PROBE_PERIOD, started, passed());
+    let mut rounds = Rounds::default();
     loop {
         up.set_line_bytes_per_second(uploads.bytes_per_second());
         link.down.line.set_bytes_per_second(downloads.bytes_per_second());
@@ -64,7 +73,9 @@ pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notarie
                 if std::mem::replace(&mut passed_bytes, passed()) != passed_bytes {
                     used_at = Instant::now();
                 }
-                (turn, due) = ((turn + 1) % TURNS, Instant::now() + PROBE_PERIOD);
+                due = Instant::now() + PROBE_PERIOD;
+                let line = [(&uploads, up.wire_bytes()), (&downloads, down.wire_bytes())];
+                let Some(turn) = rounds.turn(started.elapsed(), heartbeat(), line) else { continue };
                 let [there, back] = gauges[turn % clocks.len()].seen();
                 let waits = [there.and_then(|it| uploads.evidence(it)), back.and_then(|it| downloads.evidence(it))];
                 probes.push(probe(turn, waits));

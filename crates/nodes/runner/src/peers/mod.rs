@@ -131,8 +131,9 @@ impl Peers {
                     }
                 }
             };
+            let link = &node.peers.metered;
             tokio::select! {
-                () = line::govern(&node.peers.metered, &self.endpoint, node.https.apart(), &notaries) => {}
+                () = line::govern(link, &self.endpoint, node.https.apart(), &notaries, || node.heartbeat()) => {}
                 () = until_on_another_line => {}
                 _ = roster.changed() => {}
             }
