@@ -103,6 +103,33 @@ fn a_resumed_upload_sends_no_part_twice_with_other_threads_and_scratch() {
 }
 
 #[test]
+fn a_grouped_upload_that_fills_its_quota_keeps_its_parts_and_is_resumed() {
+    let (mut cluster, reads) = (cluster(GRID), Reads::new(BASES, 6));
+    let ada = cluster.command(["token", "create", "ada"]).succeed().unwrap();
+    let submit_within = |quota| {
+        cluster.command(["quota", "set", "ada", "--bytes", quota]).succeed().unwrap();
+        piped(
+            cluster.command("job submit --json --key once -".split(' ')).env("ASSAY_TOKEN", ada.trim()),
+            &reads,
+        )
+    };
+    let refused = submit_within("500kB").unwrap_err();
+    assert!(refused.contains("your quota is 500") && refused.contains("--key once"), "{refused}");
+    assert!(!refused.contains("you use 0 B"), "it was refused before any part: {refused}");
+    assert!(received_bytes(&cluster) <= 500_000);
+
+    // Plain parts would not fit.
+    let job = submit_within("3MB").unwrap();
+    assert!(refused.contains(&format!("job delete {job}")), "it is another upload: {refused}");
+    // Tiny parts are sent again, and a part that was saved just as its client left is not counted as received.
+    let (received, charged) = (received_bytes(&cluster), cluster.status(job).unwrap().activity.stored_bytes);
+    assert!(received < charged + 100_000, "{received} for {charged}");
+    cluster.command(["quota", "set", "ada", "--bytes", "1GB"]).succeed().unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    reads.expect_result(&cluster, job);
+}
+
+#[test]
 fn a_scratch_folder_that_cannot_be_used_is_refused_before_the_upload() {
     let (cluster, reads) = (cluster(GRID), Reads::new("2M", 5));
     let refused = cluster.submit(reads.args("--scratch /no/such/folder")).unwrap_err().to_string();

@@ -44,6 +44,7 @@ pub struct Grid {
     pub pipeline: Arc<Pipeline>,
     /// How many the next job will have.
     pub mappers: u32,
+    pub has_joint_seals: bool,
     pub parts: Vec<PieceRef>,
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
@@ -106,6 +107,7 @@ impl Grid {
             configs: identities.into_iter().map(configure).collect(),
             coordinator,
             mappers: pipeline.stage(0).tasks,
+            has_joint_seals: false,
             pipeline,
             parts: Vec::new(),
             outputs: BTreeMap::new(),
@@ -229,6 +231,9 @@ impl Grid {
     pub fn begin(&mut self, parts: Vec<PieceRef>) {
         let mut pipeline = toy::pipeline(parts.len() as u32);
         pipeline.stages[0].tasks = self.mappers;
+        if self.has_joint_seals {
+            toy::seal_jointly(&mut pipeline);
+        }
         self.pipeline = Arc::new(pipeline);
         self.parts = parts;
         self.set_state(StorageState::Running {
@@ -245,6 +250,9 @@ impl Grid {
             Source { index, root: table.root(), table: Some(table), holders: Vec::new() }
         };
         let sources: Vec<_> = match (kind.runs_kernel(), task.stage) {
+            (false, _) if kind.is_joint_seal(&self.pipeline, task) => {
+                self.pipeline.consumers(task).map(|consumer| self.outputs[&consumer].clone()).collect()
+            }
             (false, _) => self.outputs.get(&task).cloned().into_iter().collect(),
             (true, 0) => self.pipeline.reads(task).producers.map(part).collect(),
             (true, _) => {

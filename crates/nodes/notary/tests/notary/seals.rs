@@ -3,11 +3,12 @@
 use std::fs;
 
 use assay_api::notary::{file_path, files_path};
-use assay_commitment::{Hash, PieceRef};
+use assay_commitment::{Hash, PieceRef, Root};
 use assay_dataflow::{Listing, TaskId};
 use assay_program::{Tally, TallyKey};
 use assay_protocol::{
     Access, AttemptKind, Finding, Peer, PersistedOutput, Report, StorageState, TableLocation, ToRunner,
+    manifest,
 };
 use assay_store::Kind;
 use futures::{FutureExt, future};
@@ -351,6 +352,45 @@ async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
         grid.finding(0, AttemptKind::SpotCheck, MAPPER).await,
         Finding::SpotChecked { root, passed: false }
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joint_seal_refuses_outputs_that_are_too_long_together_without_fetching_them() {
+    const HALF: usize = toy::BYTES_MAX as usize / 2;
+    const PADDED: Lie = |pieces| pieces[1].resize(HALF, u8::MAX);
+    let mut grid = Grid::start(1).await;
+    grid.has_joint_seals = true;
+    grid.submit(&parts(5, 40_000)).await;
+    let (worker, liar) = (grid.worker(None).await, grid.worker(Some(PADDED)).await);
+    grid.produce_stage(&worker, 0).await;
+    grid.produce(&worker, REDUCER).await;
+    let shards = Vec::from_iter(grid.pipeline.consumers(REDUCER));
+    let root = |grid: &Grid| Root(manifest(shards.iter().map(|shard| grid.outputs[shard].root)));
+
+    // Each is within the limit. With no holder, an attempt that asked for a byte would hang.
+    for &shard in &shards {
+        grid.produce(&liar, shard).await;
+        grid.outputs.get_mut(&shard).unwrap().holders.clear();
+    }
+    assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, Finding::Oversized { root: root(&grid) });
+
+    // A file that the seal would restore is never fetched, but its length counts too.
+    for shard in &shards {
+        let output = grid.outputs.get_mut(shard).unwrap();
+        let table = output.table.as_mut().unwrap();
+        (table.0[1].bytes, table.0[3]) = (HALF as u64 + 1, PieceRef::of(b"a packed witness"));
+        output.root = table.root();
+    }
+    assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, Finding::Oversized { root: root(&grid) });
+    assert!(grid.files(0, "result").is_empty());
+
+    // The toy's joint seal does not read the padded file, so only their length can have refused them.
+    for &shard in &shards {
+        grid.produce(&liar, shard).await;
+    }
+    grid.is_adjudicated = true;
+    let sealed = Finding::Sealed { root: root(&grid), tally_round: 0, holds: true };
+    assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, sealed);
 }
 
 #[tokio::test]

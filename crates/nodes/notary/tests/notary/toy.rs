@@ -57,6 +57,12 @@ pub fn pipeline(parts: u32) -> Pipeline {
     Pipeline { program, parts, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
+/// Has each reducer's seal read its two shards together. Their witnesses stay empty.
+pub fn seal_jointly(pipeline: &mut Pipeline) {
+    pipeline.stages[2].proof_method = ProofMethod::JointSeal;
+    pipeline.stages[2].extras.extend([Extra::Witness, Extra::Witness]);
+}
+
 /// Changes an output before it is committed.
 pub type Lie = fn(&mut [Vec<u8>]);
 
@@ -183,6 +189,16 @@ impl Seal for Toy {
         }
         let implied = canonical.iter().filter(|_| task.stage == 1).map(|half| tally(key, half)).collect();
         Ok(Tallied { tally: tally(key, &items), implied })
+    }
+
+    fn tally_jointly(
+        &self,
+        key: &TallyKey,
+        _: TaskId,
+        outputs: &mut [Piece],
+        _: &Workspace,
+    ) -> Result<Tally, Fault> {
+        outputs.chunks(outputs.len() / 2).map(|output| Ok(tally(key, &read(&output[..1])?))).sum()
     }
 
     fn input_bytes_max(&self, _: TaskId, _: Tally) -> u64 {
