@@ -282,6 +282,7 @@ A limit was also often written into the documents where a few lines would have m
 | [large-output-grants-too-much](large-output-grants-too-much.md) | On five notaries, one large result file made the ledger grant too much |
 | [large-output-never-fails](large-output-never-fails.md) | A job whose output no notary could hold waited, if the store was full too |
 | [large-task-tours-the-fleet](large-task-tours-the-fleet.md) | A task that fits no worker's disk visits them all |
+| [last-reducers-are-not-believed](last-reducers-are-not-believed.md) | The last reducers wait long for a holder that withholds many outputs |
 | [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
 | [late-command-unpauses-retention](late-command-unpauses-retention.md) | A held-up command ended the pause of retention after a restore |

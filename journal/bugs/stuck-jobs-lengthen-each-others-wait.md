@@ -31,4 +31,4 @@ In two runs after it, the slowest took 8 and 7 s. The machine was busy. The earl
 - The record's standstill was not reproduced as a whole, so this is its likely cause, and not a proven one. Two elections fell within it, and a new leader begins the wait afresh, since it inherits no measurements.
 - A holder is put on probation only when its wait ends, so it gets new jobs until then.
 - A holder that serves one job well, and withholds from many others, is not stalled. Those jobs still lengthen each other's wait.
-- Another record had a standstill of 39 s, after a coordinator and a worker were killed together. Nothing shows that it had this cause.
+- Another record had a standstill of 39 s, after a coordinator and a worker were killed together. It probably had [another cause](last-reducers-are-not-believed.md).

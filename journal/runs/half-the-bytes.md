@@ -49,7 +49,7 @@ The client's CPU went from 6.9 to 9.5 s. The start's share is 0.99 on this machi
 
 | Of | Finds | Left open |
 |---|---|---|
-| The work before these changes, with a record of 530 jobs and 161 faults | [A tar that ended in zeros](../bugs/unfinished-tar-loses-members.md) lost members. A BAM counted twice beside nearly any real FASTQ. **The record failed** on a standstill of 39 s. | That standstill is not traced. Short tails of zeros still pass. |
+| The work before these changes, with a record of 530 jobs and 161 faults | [A tar that ended in zeros](../bugs/unfinished-tar-loses-members.md) lost members. A BAM counted twice beside nearly any real FASTQ. **The record failed** on a standstill of 39 s. | [Its likely cause](../bugs/last-reducers-are-not-believed.md) is not mended. Short tails of zeros still pass. |
 | Grouped uploads: kills, resumes, full and damaged scratch space, every k, an upgrade | No wrong root. A source whose parts were lost could never be added again. The client used up to 2 GB. | Resuming with the other choice of `--no-grouping` sends the reads again. |
 | The packed witness, in 330 random jobs, and records of 775 jobs and 344 faults | No false result. A false witness could fill a notary's disk again and again. **One record failed** on a standstill of 33.5 s. | [Its likely cause](../bugs/stuck-jobs-lengthen-each-others-wait.md) is mended. |
 | The mends of those, and every changed test | No wrong root. Two misleading messages, and a false refusal. | One message still comes in 4 of 75 races. For the tests, see below. |
@@ -58,11 +58,11 @@ The client's CPU went from 6.9 to 9.5 s. The start's share is 0.99 on this machi
 The checks' own scripts were run again on commit c5922bff, unchanged, the one that had failed among them. They had 697 jobs and 298 faults, with no violation, and a longest standstill of 16 s. Their faults' timing varies, so that does not prove the mend.
 
 **Two tests are weaker than they were.** `pcs_that_are_back_from_a_night_are_holders_again` is new, and failed once the pacing was finished, on one copy to a PC that was back. It was loosened, and the check said so.
-That copy follows a rival that the leader orders for an honest holder, and we have not found why it does. The test now allows a copy only after two reruns of its mapper, which is still weaker than it was. And `saved_parts_outlast_a_broken_pipe_and_a_full_quota` uses `--no-grouping`, so no test in the suite has a grouped upload meet a full quota.
+That copy follows a rival that the leader orders for an honest holder, and we have not found why it does. The test now allows a copy only after two reruns of its mapper, which is still weaker than it was. And `saved_parts_outlast_a_broken_pipe_and_a_full_quota` uses `--no-grouping`, so `a_grouped_upload_that_fills_its_quota_keeps_its_parts_and_is_resumed` was added later.
 
 `liars::padding_a_shard` failed once on a busy machine, since no lie was told. With 24 copies on eight cores it failed 22 times in 72: forging a million k-mers took so long that an honest rival won every time. Halving the padding after each try still failed 33 times in 96, probably since a late worker gets no more tasks.
 The lab's liar now pads by over ten times the true output, and 96 of 96 passed. The seal's own tests and the benchmark's slow senders still have the million.
-An independent check did not find that as strict: no test asserts that a joint seal on a real notary refuses an output for its length, and a smaller lie may be caught by its tally instead.
+An independent check did not find that as strict: a smaller lie may be caught by its tally, and not by its length. `a_joint_seal_refuses_outputs_that_are_too_long_together_without_fetching_them` now covers that on a real notary.
 
 ## Missed, or not done
 - **The trusted share rose,** and [the aim of 0.75 is missed](../cheaper-trust.md). Grouping costs the client about 2.8 ns a base, and a packed witness doubles the cost of its seal.
