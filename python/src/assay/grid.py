@@ -39,7 +39,7 @@ class Grid:
     def submit(self, files=(), **options):
         """Uploads one file or several, and returns the Job once the grid has acknowledged it.
 
-        The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `min_quality=20`, `name="harbour"`,
+        The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `trim_adapters=True`, `trim_tails=True`, `name="harbour"`,
         `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset may stand among the files.
         `from_command="samtools fastq a.cram"`, or a list of such lines, reads programs' output if they succeed.
         With a `key`, calling this again resumes the upload, and never makes a second job.

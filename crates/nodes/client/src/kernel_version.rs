@@ -2,7 +2,7 @@
 
 use assay_api::{Cause, ClusterStatus, DatasetContents, NodeState};
 use assay_dataflow::ProgramRef;
-use assay_tidewater::{NAME, Packing, UNGROUPED_VERSION, VERSION};
+use assay_tidewater::{NAME, Packing, Trimming, UNGROUPED_VERSION, VERSION};
 use futures::future::join_all;
 
 use crate::{Client, Error, error::send, params::HEALTH_TIMEOUT};
@@ -19,6 +19,10 @@ impl Client {
     ) -> Result<(), Error> {
         if program.name != NAME {
             return Ok(());
+        }
+        if Packing::of(program).is_some_and(|packing| packing.trimming != Trimming::NONE) {
+            // Only the newest version trims, and it refuses the parts of any other.
+            return self.require_release_9("trim reads").await;
         }
         let packings = datasets.iter().flat_map(|it| &it.packed_by).filter_map(Packing::of);
         let least = packings.clone().map(|it| it.version_min()).fold(self.version_in_use().await?, u32::max);

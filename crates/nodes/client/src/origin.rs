@@ -14,7 +14,7 @@ use assay_api::{RECEIPT_FILE, RemainingRisk};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
 use assay_program::{InputSummary, SeenFiles, without_folders};
-use assay_tidewater::{Machine, MergeRule, Params};
+use assay_tidewater::{Machine, MergeRule, Params, Trimming};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -42,6 +42,9 @@ pub(crate) struct Ancestry {
     pub parents: Vec<Parent>,
     /// Each `--min-quality` with which some of its counts were made.
     pub min_qualities: BTreeSet<u64>,
+    /// Each way in which the reads of those counts were trimmed.
+    #[serde(default = "untrimmed", skip_serializing_if = "is_untrimmed")]
+    trimmings: BTreeSet<Trimming>,
     /// That of all the signed results that went into it, directly or through earlier merges. `None` if there were none.
     pub risk: Option<RemainingRisk>,
     /// The root of every result of which it has some counts, directly or through earlier merges.
@@ -52,6 +55,14 @@ pub(crate) struct Ancestry {
     /// Whether it also has counts of a result that named no files.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unnamed_inputs: bool,
+}
+
+fn untrimmed() -> BTreeSet<Trimming> {
+    [Trimming::NONE].into()
+}
+
+fn is_untrimmed(trimmings: &BTreeSet<Trimming>) -> bool {
+    *trimmings == untrimmed()
 }
 
 /// A result that went into a merge.
@@ -104,11 +115,12 @@ impl Origin {
 }
 
 impl Ancestry {
-    pub fn counted(min_quality: u64) -> Self {
+    pub fn counted(params: Params) -> Self {
         Self {
             rule: None,
             parents: Vec::new(),
-            min_qualities: [min_quality].into(),
+            min_qualities: [params.min_quality.into()].into(),
+            trimmings: [params.trimming()].into(),
             risk: None,
             summed: BTreeSet::new(),
             inputs: Vec::new(),
@@ -122,8 +134,11 @@ impl Ancestry {
         Self { inputs, ..self }
     }
 
+    /// What follows `--min-quality` in a message: the thresholds, and any trimming.
     fn min_qualities_in_words(&self) -> String {
-        Vec::from_iter(self.min_qualities.iter().map(u64::to_string)).join(" and ")
+        let trimmings =
+            self.trimmings.iter().filter(|_| !is_untrimmed(&self.trimmings)).map(Trimming::to_string);
+        Vec::from_iter(self.min_qualities.iter().map(u64::to_string).chain(trimmings)).join(" and ")
     }
 
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
@@ -141,6 +156,7 @@ impl Ancestry {
             rule: Some(rule),
             risk: (!risks.is_empty()).then(|| RemainingRisk::of_any(risks)),
             min_qualities: counted.iter().flat_map(|input| &input.ancestry.min_qualities).copied().collect(),
+            trimmings: counted.iter().flat_map(|input| &input.ancestry.trimmings).copied().collect(),
             summed,
             inputs: counted.iter().flat_map(MergeInput::files).cloned().collect(),
             has_unnamed_inputs: counted.iter().any(MergeInput::has_unnamed_files),
@@ -149,14 +165,12 @@ impl Ancestry {
     }
 }
 
-/// The `--min-quality` of the result in `dir`, in words. A merge may have several.
+/// The `--min-quality` and the trimming of the result in `dir`, in words. A merge may have several.
 pub(crate) fn min_qualities_of(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<String> {
     let ancestry = match (Origin::read(dir)?, read_receipt(dir, pinned)) {
         (Some(origin), _) => origin.ancestry,
-        (None, Err(Rejection::NoReceipt(_))) => Ancestry::counted(0),
-        (None, signed) => {
-            Ancestry::counted(Params::from_json(&signed?.receipt.program.params)?.min_quality.into())
-        }
+        (None, Err(Rejection::NoReceipt(_))) => Ancestry::counted(Params::default()),
+        (None, signed) => Ancestry::counted(Params::from_json(&signed?.receipt.program.params)?),
     };
     Ok(ancestry.min_qualities_in_words())
 }
@@ -207,17 +221,17 @@ impl MergeInput {
                 return Ok(input(
                     assay_tidewater::unchecked_root_of(dir, machine)?,
                     None,
-                    Ancestry::counted(0),
+                    Ancestry::counted(Params::default()),
                 ));
             }
             signed => signed?,
         };
         let receipt = signed.receipt;
-        let min_quality = Params::from_json(&receipt.program.params)?.min_quality.into();
+        let params = Params::from_json(&receipt.program.params)?;
         let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key };
         let ancestry = Ancestry {
             risk: Some(receipt.shown_risk()),
-            ..Ancestry::counted(min_quality).of_files(receipt.inputs)
+            ..Ancestry::counted(params).of_files(receipt.inputs)
         };
         Ok(input(receipt.root, Some(said), ancestry))
     }
@@ -249,7 +263,7 @@ impl MergeInput {
         ensure!(
             quality == other_quality,
             "{name} was counted with --min-quality {quality}, but {other_name} with {other_quality}, so no count of their reads \
-             gives their sum. Count them with the same --min-quality"
+             gives their sum. Count them with the same --min-quality and trimming"
         );
         Ok(())
     }

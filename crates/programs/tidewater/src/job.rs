@@ -9,7 +9,7 @@ use assay_dataflow::{Extra, Pipeline, TaskId, share};
 use assay_program::Fault;
 
 use crate::{
-    NAME, Packing, Params, VERSION, VERSIONS,
+    NAME, Packing, Params, Trimming, VERSION, VERSIONS,
     format::{malformed, require},
     kmer::{BUCKETS, Geometry},
     plan::{self, GRAPH, SHUFFLE},
@@ -34,6 +34,11 @@ impl KmerJob {
             return Err(io::Error::other(cause).into());
         }
         let params = Params::from_json(&program.params).map_err(|cause| malformed(&cause.to_string()))?;
+        // Release 0.8.0 runs the earlier versions, and would read its files whole, since it ignores parameters that it does not know.
+        require(
+            program.version == VERSION || params.trimming() == Trimming::NONE,
+            "this version of the program cannot trim reads",
+        )?;
         pipeline.validate().map_err(|cause| malformed(&cause.to_string()))?;
         require(plan::has_our_shape(pipeline), "the stages are not those of the Tidewater job")?;
         let packing = Packing::of(program).expect("the program and its parameters were checked");

@@ -3,7 +3,7 @@
 use assay_dataflow::ProgramRef;
 
 use crate::{
-    NAME, ONE_K_VERSION, Params, UNGROUPED_VERSION, VERSION,
+    NAME, ONE_K_VERSION, Params, Trimming, UNGROUPED_VERSION, VERSION,
     params::{PHRED_33, PHRED_64},
 };
 
@@ -16,6 +16,8 @@ pub struct Packing {
     pub min_quality: u8,
     /// Whether FASTQ was taken for Phred+64.
     pub is_phred_64: bool,
+    /// What was cut off each read.
+    pub trimming: Trimming,
     /// Whether parts may hold groups of overlapping reads, which the versions before [`VERSION`] cannot decode.
     pub may_be_grouped: bool,
 }
@@ -60,6 +62,17 @@ pub enum WrongPacking {
          files again"
     )]
     QualityOffset(u8),
+    /// They were trimmed otherwise.
+    #[error(
+        "these reads were stored with {stored}, which acts only as files are read; count them so, or upload the files again to count \
+         them with {wanted}"
+    )]
+    Trimming {
+        /// How they were trimmed.
+        stored: Trimming,
+        /// The job's way.
+        wanted: Trimming,
+    },
 }
 
 impl Packing {
@@ -73,7 +86,13 @@ impl Packing {
         };
         let is_phred_64 = params.quality_offset == Some(PHRED_64);
         let may_be_grouped = program.version > UNGROUPED_VERSION;
-        Some(Self { packed_for, min_quality: params.min_quality_in_phred_33(), is_phred_64, may_be_grouped })
+        Some(Self {
+            packed_for,
+            min_quality: params.min_quality_in_phred_33(),
+            is_phred_64,
+            trimming: params.trimming(),
+            may_be_grouped,
+        })
     }
 
     /// Checks that counting such parts with `params` gives the result of the original files.
@@ -90,6 +109,9 @@ impl Packing {
         }
         if offset != params.quality_offset.unwrap_or(PHRED_33) {
             return Err(WrongPacking::QualityOffset(offset));
+        }
+        if self.trimming != params.trimming() {
+            return Err(WrongPacking::Trimming { stored: self.trimming, wanted: params.trimming() });
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The numbers that, with the reads, decide a result.
 
+use std::fmt;
+
 use assay_dataflow::ProgramRef;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,69 @@ pub struct Params {
     /// The code of the letter for quality 0, if the user has stated it. Like `min_quality`, it acts when reads are packed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quality_offset: Option<u8>,
+    /// The rule by which adapters are cut off when reads are packed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trim_adapters: Option<AdapterRule>,
+    /// The same, for tails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trim_tails: Option<TailRule>,
+}
+
+/// What is cut off the ends of reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Trimming {
+    /// `--trim-adapters`.
+    pub adapters: bool,
+    /// `--trim-tails`.
+    pub tails: bool,
+}
+
+impl Trimming {
+    /// Reads stay whole.
+    pub const NONE: Self = Self { adapters: false, tails: false };
+}
+
+impl fmt::Display for Trimming {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match (self.adapters, self.tails) {
+            (true, true) => "--trim-adapters --trim-tails",
+            (true, false) => "--trim-adapters",
+            (false, true) => "--trim-tails",
+            (false, false) => "no trimming",
+        })
+    }
+}
+
+/// A rule for `--trim-adapters`.
+///
+/// A rule is written by its name in every encoding. Keys are hashed from one that has no field names, in which two numbers would be alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "&'static str")]
+pub enum AdapterRule {
+    /// The only one so far.
+    #[serde(rename = "adapters-1")]
+    First,
+}
+
+/// A rule for `--trim-tails`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "&'static str")]
+pub enum TailRule {
+    /// The only one so far.
+    #[serde(rename = "poly-g-1")]
+    First,
+}
+
+impl From<AdapterRule> for &'static str {
+    fn from(AdapterRule::First: AdapterRule) -> Self {
+        "adapters-1"
+    }
+}
+
+impl From<TailRule> for &'static str {
+    fn from(TailRule::First: TailRule) -> Self {
+        "poly-g-1"
+    }
 }
 
 /// Parameters as a pipeline has them. Release 0.5.0 ignores fields that it does not know, and reads all letters as Phred+33. So
@@ -69,7 +134,14 @@ pub enum BadParams {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { k: 31, min_count: 2, min_quality: 0, quality_offset: None }
+        Self {
+            k: 31,
+            min_count: 2,
+            min_quality: 0,
+            quality_offset: None,
+            trim_adapters: None,
+            trim_tails: None,
+        }
     }
 }
 
@@ -82,7 +154,7 @@ impl Params {
         if min_count == 0 {
             return Err(BadParams::MinCount);
         }
-        Ok(Self { k, min_count, min_quality: 0, quality_offset: None })
+        Ok(Self { k, min_count, ..Self::default() })
     }
 
     /// The same, with bases below this Phred quality masked.
@@ -104,9 +176,23 @@ impl Params {
         }
     }
 
+    /// The same, with this cut off each read.
+    pub fn with_trimming(self, Trimming { adapters, tails }: Trimming) -> Self {
+        Self {
+            trim_adapters: adapters.then_some(AdapterRule::First),
+            trim_tails: tails.then_some(TailRule::First),
+            ..self
+        }
+    }
+
+    /// What is cut off each read.
+    pub fn trimming(self) -> Trimming {
+        Trimming { adapters: self.trim_adapters.is_some(), tails: self.trim_tails.is_some() }
+    }
+
     /// What a result's files record of them.
     pub fn in_result(self) -> Self {
-        Self { min_quality: 0, quality_offset: None, ..self }
+        Self { k: self.k, min_count: self.min_count, ..Self::default() }
     }
 
     /// The least quality that is kept, if every letter is read as Phred+33.
@@ -118,7 +204,7 @@ impl Params {
     pub fn from_json(text: &str) -> Result<Self, BadParams> {
         let InPipeline { params: read, min_quality_in_phred_64 } =
             serde_json::from_str(text).map_err(|cause| BadParams::Unreadable(cause.to_string()))?;
-        let unmasked = Self::new(read.k, read.min_count)?;
+        let unmasked = Self::new(read.k, read.min_count)?.with_trimming(read.trimming());
         match min_quality_in_phred_64 {
             Some(quality) => unmasked.with_min_quality(quality)?.with_quality_offset(Some(PHRED_64)),
             None => unmasked.with_min_quality(read.min_quality)?.with_quality_offset(read.quality_offset),

@@ -71,9 +71,11 @@ fn the_commands_of_the_scientists_guide_run_a_whole_study() {
     }
 
     let json = |line: &str| serde_json::from_str::<Value>(&shell(line)).unwrap();
-    let recount = json("assay reference --json --min-quality 20 --out recount march/* april/*");
+    let recount = json("assay reference --json --trim-adapters --trim-tails --out recount march/* april/*");
     assert_eq!(json("assay result verify --json results/spring")["root"], recount["root"]);
-    shell("assay reference --k 21 --min-quality 20 --out k21 march/*; cmp {.,results}/k21/spectrum.histo");
+    shell(
+        "assay reference --k 21 --trim-adapters --trim-tails --out k21 march/*; cmp {.,results}/k21/spectrum.histo",
+    );
     let in_unitigs: usize = shell("grep -v '>' unitigs.fa").lines().map(|unitig| unitig.len() - 30).sum();
     assert!(in_unitigs > 0 && in_unitigs == json("cat recount/summary.json")["kmers_solid"]);
     assert_eq!(shell("grep -c ^S graph.gfa"), shell("grep -c '>' unitigs.fa"));

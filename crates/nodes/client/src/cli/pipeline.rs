@@ -158,7 +158,7 @@ pub(super) fn verbose_sandbox() -> Sandbox {
 #[derive(clap::Args)]
 pub(super) struct PipelineFile {
     /// Run the stages that this file describes, in place of k-mer counting. See docs/pipelines.md
-    #[arg(long, value_name = "FILE.toml", conflicts_with_all = ["k", "min_count", "min_quality"])]
+    #[arg(long, value_name = "FILE.toml", conflicts_with_all = ["k", "min_count", "min_quality", "trim_adapters", "trim_tails"])]
     pub pipeline: Option<PathBuf>,
 }
 

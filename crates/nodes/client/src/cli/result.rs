@@ -188,7 +188,7 @@ impl Reference {
         }
         // The result's own files do not record this, and a merge must know it.
         if user.is_none() {
-            let ancestry = Ancestry::counted(params.min_quality.into()).of_files(inputs);
+            let ancestry = Ancestry::counted(params).of_files(inputs);
             Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
         }
         staging.publish(None).with_context(cannot_write)?;

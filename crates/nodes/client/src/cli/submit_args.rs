@@ -4,7 +4,7 @@ use std::{num::NonZero, path::PathBuf};
 
 use assay_api::Submission;
 use assay_dataflow::JobId;
-use assay_tidewater::Params;
+use assay_tidewater::{Params, Trimming};
 
 use super::UsageError;
 use crate::{GroupReads, InputCommand, LocalFile, ReadOptions, repeats};
@@ -88,6 +88,14 @@ pub struct KmerArgs {
     /// For --min-quality: whether the files are in Phred+33 or Phred+64 [default: 33, and a file that could be either is refused]
     #[arg(long, value_name = "33|64", requires = "min_quality")]
     quality_offset: Option<u8>,
+    /// Cut each read of up to 1,000 bases where it runs into one of Illumina's or MGI's adapters
+    // Both remove k-mers that are in no genome. They are off because they change the root, which programs compare with other counters'.
+    // Turn them on for raw short reads (`journal/read-trimming.md`).
+    #[arg(long)]
+    trim_adapters: bool,
+    /// Cut off a tail of 10 or more G, which NextSeq and NovaSeq read where there is no signal
+    #[arg(long)]
+    trim_tails: bool,
 }
 
 impl KmerArgs {
@@ -95,6 +103,9 @@ impl KmerArgs {
         Params::new(self.k, self.min_count)
             .and_then(|params| params.with_min_quality(self.min_quality))
             .and_then(|params| params.with_quality_offset(self.quality_offset))
+            .map(|params| {
+                params.with_trimming(Trimming { adapters: self.trim_adapters, tails: self.trim_tails })
+            })
             .map_err(|bad| UsageError(bad.to_string()))
     }
 }

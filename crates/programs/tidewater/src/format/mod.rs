@@ -26,6 +26,7 @@ pub mod spectrum;
 pub mod super_kmers;
 mod symbols;
 pub mod text;
+pub mod trimming;
 pub mod variant;
 
 use assay_program::Fault;

@@ -6,11 +6,11 @@ use std::sync::Mutex;
 
 use assay_program::{
     CutError, InputFile, InputSummary,
-    text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
+    text::{InputContents, Line, Records, SequenceFormat, StopReading},
 };
 
 use self::encoding::{PHRED_64_LETTERS, Qualities, QualityReader};
-use super::part::Packer;
+use super::{part::Packer, trimming::read_trimmed};
 use crate::params::{PHRED_33, PHRED_64, Params};
 
 const NOT_PHRED_64: &str = "it has a quality that Phred+64 cannot have, though --quality-offset is 64. For a job with both \
@@ -48,7 +48,7 @@ pub fn read_masked(
         of_stretch: Qualities::NONE,
         suspect: None,
     };
-    let summary = read_records(contents, None, &mut masker)?;
+    let summary = read_trimmed(contents, params.trimming(), &mut masker)?;
     if masker.of_slice.all.may_be_phred_64() || masker.suspect.is_some() {
         // The other slices may be on other machines.
         let all = if is_whole { masker.of_slice.all } else { of_file.read_once(file)? };
@@ -89,7 +89,7 @@ impl Masker<'_, '_, '_> {
         Ok(())
     }
 
-    /// The parser refuses a record that has too many qualities, but only once it has passed them all on.
+    /// The parser refuses a record that has too many qualities, but only once it has passed them all on. And a trimmed read keeps all of its.
     fn mask(&mut self, qualities: &[u8]) -> Result<(), StopReading> {
         let end = self.bases.len().min(self.done + qualities.len());
         let bases = &mut self.bases[self.done..end];

@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, ptr};
 
 use assay_program::{
     CutError, CutOptions, Emit, InputFile, InputSummary, cut_in_parallel,
-    text::{BamQualities, InputContents, Line, Records, StopReading, read_records},
+    text::{BamQualities, InputContents, Line, Records, StopReading},
 };
 
 use super::{
     part::{LetterCounts, Packer},
     quality::{self, FileQualities},
+    trimming::read_trimmed,
 };
 use crate::{
     Packing, Params,
@@ -47,7 +48,7 @@ fn read(
 ) -> Result<InputSummary, CutError> {
     let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
     let summary = match params.min_quality {
-        0 => read_records(contents, None, &mut packer)?,
+        0 => read_trimmed(contents, params.trimming(), &mut packer)?,
         _ => quality::read_masked(contents, params, of_file, &mut packer)?,
     };
     // A large file is judged by its first slice, so that the warning comes once, and early.

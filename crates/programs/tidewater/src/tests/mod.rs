@@ -19,6 +19,7 @@ mod plans;
 mod quality;
 mod respellings;
 mod result;
+mod trimming;
 mod unitigs;
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
