@@ -155,6 +155,7 @@ A limit was also often written into the documents where a few lines would have m
 | [deletion-outlives-confirmation](deletion-outlives-confirmation.md) | A deletion of unknown age outlived a cold start's confirmation |
 | [deletion-waits-for-long-collection](deletion-waits-for-long-collection.md) | A deleted result stayed for minutes on a notary that had many jobs to look through |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
+| [disputed-seal-keeps-hope-of-room](disputed-seal-keeps-hope-of-room.md) | A notary's run waited for ever for the room of the seal that it was to settle |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
 | [doubted-count-of-result-refused](doubted-count-of-result-refused.md) | A sound count of a result's files was refused with other widths |
 | [doubted-input-silent-on-old-grid](doubted-input-silent-on-old-grid.md) | A new client said nothing of doubted input on a grid of 0.8.0 |
@@ -564,6 +565,7 @@ A limit was also often written into the documents where a few lines would have m
 | [revoked-token-keeps-replies](revoked-token-keeps-replies.md) | A revoked token kept its unread lists, and locked its successor out |
 | [rewritten-output](rewritten-output.md) | A command that emptied or rewound an output appended to it instead |
 | [risk-underflows-to-none](risk-underflows-to-none.md) | A tiny risk was stated as none |
+| [rivals-take-a-mappers-room](rivals-take-a-mappers-room.md) | Rivals took the room that a mapper with no attempt needed |
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
 | [rolling-restarts-end-import](rolling-restarts-end-import.md) | Rolling restarts ended an import, though most notaries were always up |
 | [room-kept-twice](room-kept-twice.md) | The room followed the last notary's settings, and grew when a job ended |

@@ -9,6 +9,7 @@
 - **What is left:** the backstop still adds one to four attempts there. Such attackers can still blame a few holders at a time, or all of them if they have half of the reducers. Stalls in each of three stages treble a job whatever is believed,
   since a staller cannot be told from a slow PC. A short search since found a job of 1,714 s. The job ends rightly, and far within [its bound](../../docs/threat-model.md#the-bound-that-always-holds) of 44,646 s.
 - **[The rule of progress](../standstills.md) does not mend it,** since the job keeps moving. On the test's three seeds it now takes 905 to 1,242 s, and three or four attempts are still added.
+- **[The rules for long tasks](../long-tasks.md) shorten it.** On 41 seeds the job takes 424 to 728 s, and two of them need the backstop. Those two were added to the test.
 - **The bound itself** is still months at 20 TB, as the threat model says. Shortening an allowance by the notaries' timings of uplinks would gain a factor of about ten, by arithmetic, and was not tried.
 - **Test:** `readers_that_get_nothing_from_anybody_do_not_have_the_honest_holders_blamed`. `three_accounts_in_twenty_three_do_not_need_the_backstop` is expected to fail.
 - **Cost:** if many holders together withhold from a stage's last few reducers, they are found only through those reducers' rivals.

@@ -67,6 +67,14 @@ pub struct Stage {
     pub proof_method: ProofMethod,
 }
 
+impl Stage {
+    /// How many runs it takes to make and prove its outputs, if nothing goes wrong.
+    pub fn runs(&self) -> u64 {
+        let auditors = if let ProofMethod::FullAudit(auditors) = self.proof_method { auditors } else { 0 };
+        u64::from(self.tasks) * (1 + u64::from(auditors))
+    }
+}
+
 /// How the tasks of a stage read those of the stage before it, which are their *producers*.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -20,7 +20,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::NodeId;
-use assay_dataflow::{Budget, Pipeline, ProofMethod, Stage, TaskId};
+use assay_dataflow::{Budget, Pipeline, Stage, TaskId};
 use assay_ledger::{AccountId, Job, Ledger, NotedWait, OutputStatus, RescueStep, SealState};
 use assay_protocol::{AttemptKind, FailureKind};
 use rand::{
@@ -57,10 +57,7 @@ pub struct GridSize {
 /// All of the job's tasks may also be ahead of it at the leader, however many PCs there are. To rescue those that only wait there
 /// would load the leader further, and scatter the members of joint seals among liars (journal/large-fleets.md).
 pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSize) -> Duration {
-    let runs_each = |stage: &Stage| {
-        let auditors = if let ProofMethod::FullAudit(auditors) = stage.proof_method { auditors } else { 0 };
-        (f64::from(stage.tasks) * (1.0 + f64::from(auditors)) / f64::from(grid.accounts.max(1))).ceil()
-    };
+    let runs_each = |stage: &Stage| (stage.runs() as f64 / f64::from(grid.accounts.max(1))).ceil();
     let fuel_s = |stage: &Stage| {
         let (budget, seals_each) = (stage.budget?, stage.tasks.div_ceil(grid.notary_cores.max(1)));
         Some(

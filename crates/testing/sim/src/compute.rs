@@ -27,7 +27,9 @@ impl Sim {
         let (stage, began) = (self.jobs[&job].model.stage(task), node.attempts[&id].issued);
         let seconds = match kind {
             AttemptKind::Seal => stage.seal_cpu_s,
-            _ if kind.runs_kernel() => stage.run_cpu_s,
+            _ if kind.runs_kernel() => {
+                stage.run_cpu_s * stage.lengths.get(task.index as usize).unwrap_or(&1.0)
+            }
             _ => 0.0,
         } / f64::from(stage.tasks)
             * self.jobs[&job].scale(task);

@@ -144,6 +144,8 @@ pub struct StageModel {
     pub joint_witness_bytes: u64,
     /// Seconds of one core to run it.
     pub run_cpu_s: f64,
+    /// If its tasks differ in length, how many times its even share of that each takes.
+    pub lengths: Vec<f64>,
     /// The share of that time which more cores do not shorten. It is 1 for a task that borrows none.
     pub serial_share: f64,
     /// Seconds of one core to seal it.
@@ -168,7 +170,8 @@ impl StageModel {
     /// A stage that is heavier than any built-in one is a user's, and so has to declare its fuel. It declares the least it can.
     fn budget(&self, input_bytes: u64) -> Option<Budget> {
         let each = |cpu_s: f64| (cpu_s / f64::from(self.tasks)).ceil() as u32;
-        let (kernel_seconds, seal_seconds) = (each(self.run_cpu_s), each(self.seal_cpu_s));
+        let longest = self.lengths.iter().copied().fold(1.0, f64::max);
+        let (kernel_seconds, seal_seconds) = (each(longest * self.run_cpu_s), each(self.seal_cpu_s));
         (self.run_cpu_s > BUILT_IN_SECONDS_PER_BYTE_MAX * input_bytes as f64).then_some(Budget {
             kernel_seconds,
             seal_seconds,

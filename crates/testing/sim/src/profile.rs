@@ -582,6 +582,7 @@ fn sealed_separately(
         extra: None,
         joint_witness_bytes: 0,
         run_cpu_s: run_ns * 1e-9 * bases,
+        lengths: Vec::new(),
         serial_share: 1.0,
         seal_cpu_s: 0.0,
     };

@@ -125,6 +125,8 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
         let large: Vec<_> = skew.large().map(|index| (job.id, TaskId::new(reducers, index))).collect();
         state.dirty.extend(large);
     }
+    redo::long_tasks::note_run(state, job, id, took);
+    redo::attempts::pass_core_on(state, id);
     if estimate::size_factor(state, job, task) > 1 {
         return;
     }

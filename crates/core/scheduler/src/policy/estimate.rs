@@ -195,12 +195,6 @@ pub(crate) fn likely_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     before.map_or(0.0, |before| compute_s(state, job, before)).max(compute_s(state, job, stage))
 }
 
-/// The seconds for which a worker's attempts at this job will keep all its cores busy.
-pub(crate) fn queued_compute_s(state: &State, job: &Job, worker: &RunnerState) -> f64 {
-    let attempts = worker.attempts.iter().map(|id| &state.attempts[id]).filter(|it| it.job == job.id);
-    attempts.map(|it| compute_s(state, job, it.task.stage)).sum::<f64>() / f64::from(worker.credible_cores())
-}
-
 /// The seconds that an attempt at one of a stage's tasks takes on a typical worker, once nothing holds it up.
 pub(crate) fn typical_attempt_s(state: &State, job: &Job, stage: u8) -> f64 {
     attempt_s(state, job, stage, state.stage(job.id, stage).run_time.get())

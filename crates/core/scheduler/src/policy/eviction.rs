@@ -62,6 +62,8 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
         other.job == job.id
             && other.id < failed.id
             && !other.is_late
+            // A suspect may take any time to send what it is accused of, and the run that would settle that is what waits for room.
+            && (other.kind != AttemptKind::Seal || !job.task(other.task).disputed)
             && !may_await(job, other, failed.task)
             && !other.kind.is_background(&job.pipeline, other.task)
             && needs::can_fetch(state, job, other.task, other.kind)
@@ -103,7 +105,11 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
     // A few disks have room for one mapper after another, or only seem to.
     let few = workers.len().div_ceil(UNBELIEVED_ONE_IN as usize);
-    if stage.making as usize > few || stage.summary.all_available || queued.clone().next().is_none() {
+    // Rivals may have taken the room that was made, from a mapper that has no attempt at all.
+    if stage.making.saturating_sub(stage.late) as usize > few
+        || stage.summary.all_available
+        || queued.clone().next().is_none()
+    {
         return Vec::new();
     }
     let mapper_bytes = estimate::cost(state, job, TaskId::new(mappers, 0), AttemptKind::Produce).disk;

@@ -28,9 +28,6 @@ pub(crate) struct AttemptState {
     /// Its outcome would count as its job moving (`standstill`).
     pub is_new_work: bool,
     pub started: Duration,
-    /// For an audit: the seconds of its job's computing that were ahead of it on its worker. A late audit gets no rival, and
-    /// goes to a notary, so it is allowed for them.
-    pub ahead_s: f64,
     /// When it reported that it had all its inputs. This is the worker's own word, so it is used only to learn how
     /// long tasks compute, and never gives the attempt more time.
     pub fetched: Option<Duration>,

@@ -124,6 +124,8 @@ pub(crate) struct StageState {
     pub budget_spent: u32,
     /// Its attempts that have run late, and are still open.
     pub late: u32,
+    /// The accounts whose late attempts a rival has beaten, if it is a user's stage.
+    pub outrun: BTreeSet<AccountId>,
     pub waits: Waits,
     /// How long its workers' attempts have taken, once they had what they read from other workers.
     pub run_time: RecentMedian<Duration>,
@@ -205,6 +207,8 @@ pub(crate) struct TaskState {
     pub runs_on: RunsOn,
     /// How many of those failures were attempts that ran late.
     pub late_attempts: u8,
+    /// If it is a user's, how long the last run that made its output took.
+    pub run_time: Option<Duration>,
     /// How many answers the ledger has refused, and the scheduler has forgiven.
     pub stale_answers: u8,
     pub notary_failures: u8,

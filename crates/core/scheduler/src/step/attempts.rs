@@ -12,7 +12,7 @@ use crate::{
     Effect, ProposalId,
     params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        claims, estimate, inflow,
+        claims, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
         retry, seals, shares, sources, splits, verdicts,
@@ -173,7 +173,6 @@ pub(crate) fn begin(
         producers_recomputed: claims::producers_recomputed(job, task),
         is_new_work: standstill::is_new_work(state, job, task, kind),
         started: state.now,
-        ahead_s: if kind == AttemptKind::Audit { estimate::queued_compute_s(state, job, on) } else { 0.0 },
         fetched: None,
         capability_expires: state.date() + FetchCapability::LIFETIME_SECONDS,
         cost: inflow::cost(state, job, task, kind),

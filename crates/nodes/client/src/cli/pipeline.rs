@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::bail;
-use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk, Stage};
+use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk};
 use assay_sandbox::{Samples, Sandbox, SealFlaw, StageReport, UserPipeline};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
@@ -228,15 +228,10 @@ pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
 }
 
 fn price_in_time(pipeline: &Pipeline) -> String {
-    let runs_each = |stage: &Stage| match stage.proof_method {
-        ProofMethod::FullAudit(auditors) => 1 + u64::from(auditors),
-        _ => 1,
-    };
     let (mut runs, mut seconds) = (0, 0);
     for stage in &pipeline.stages {
-        let of_stage = u64::from(stage.tasks) * runs_each(stage);
-        runs += of_stage;
-        seconds += of_stage * u64::from(stage.budget.map_or(0, |budget| budget.kernel_seconds));
+        runs += stage.runs();
+        seconds += stage.runs() * u64::from(stage.budget.map_or(0, |budget| budget.kernel_seconds));
     }
     // The sandbox's factors are those of a word count and of minimap2: see journal/wasi.md.
     let repeats = runs as f64 / pipeline.task_count() as f64;

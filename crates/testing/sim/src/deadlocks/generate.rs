@@ -157,6 +157,7 @@ fn stage(name: &'static str, tasks: u32, edge: Edge, files: Option<(&str, u64)>)
         forward_bytes: 0,
         extra: files.map(|(path, bytes)| (Extra::File(path.into()), bytes)),
         run_cpu_s: 8.0 * f64::from(tasks),
+        lengths: Vec::new(),
         serial_share: 1.0,
         joint_witness_bytes: 0,
         seal_cpu_s: 0.0,

@@ -160,6 +160,6 @@ fn readers_that_get_nothing_from_anybody_do_not_have_the_honest_holders_blamed()
 #[test]
 #[should_panic(expected = "it took the backstop")]
 fn three_accounts_in_twenty_three_do_not_need_the_backstop() {
-    let outcomes = [557, 320, 1].map(reading_nothing_and_hoarding);
+    let outcomes = [557, 320, 1, 10, 27].map(reading_nothing_and_hoarding);
     assert!(outcomes.iter().all(|it| it.rescues == 0), "it took the backstop: {outcomes:?}");
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::AttemptKind;
+use assay_protocol::{AttemptId, AttemptKind};
 
-use super::{has_outlasted, is_worth_redoing};
+use super::{has_outlasted, is_worth_redoing, long_tasks};
 use crate::{
     params::{
         FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
@@ -30,20 +30,24 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     }
     let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
     let stage = attempt.task.stage;
-    if is_too_early_for_a_notary(state, job, attempt.task, waited) {
+    if is_too_early_for_a_notary(state, job, attempt.task, waited)
+        || long_tasks::awaits_its_turn(state, job, attempt, waited)
+    {
         return None;
     }
     let repair = job.pipeline.producer_stage(stage).filter(|_| attempt.has_waited_for_repair);
-    let due_s = estimate::typical_attempt_s(state, job, stage)
-        * estimate::size_factor(state, job, attempt.task) as f64
-        + attempt.ahead_s
+    let typical_s = estimate::typical_attempt_s(state, job, stage)
+        * estimate::size_factor(state, job, attempt.task) as f64;
+    let due_s = typical_s.max(long_tasks::least_s(state, job, attempt))
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
     let fresh_s = due_s * queue_factor(state, job, stage);
     // The rival of one of the last reducers is a notary's, which wastes the uplinks' bytes but no worker's time.
     let by_notary_s =
         shuffle::last_resort_s(state, job, stage).map_or(f64::INFINITY, |it| it.max(fresh_s / 2.0));
-    let waste_s = by_notary_s.min(fresh_s - idle_compute_s(state, job, stage));
+    // A late audit is ended and goes to a notary, whose cores are never there for the taking.
+    let idle_s = if attempt.kind == AttemptKind::Audit { 0.0 } else { idle_compute_s(state, job, stage) };
+    let waste_s = by_notary_s.min(fresh_s - idle_s);
     let is_overdue = is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0);
     (is_overdue || holds_up_its_stage(state, job, attempt, waited, due_s)).then_some(waited)
 }
@@ -88,9 +92,10 @@ fn lateness_by_silence(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     let since = state.fleet.get(attempt.runner)?.suspect_since?;
     // A rival has to repeat only what this attempt had done.
     let done_s = since.saturating_sub(attempt.started).as_secs_f64();
+    let whole_s = estimate::typical_attempt_s(state, job, attempt.task.stage)
+        .max(long_tasks::fuel_s(job, attempt.task.stage));
     // While first tries still wait for a worker, it would have to wait too.
-    let redo_s = queue_factor(state, job, attempt.task.stage)
-        * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
+    let redo_s = queue_factor(state, job, attempt.task.stage) * done_s.min(whole_s);
     let redo_s = redo_s.min(shuffle::last_resort_s(state, job, attempt.task.stage).unwrap_or(f64::INFINITY));
     has_outlasted(state, job, attempt.task.stage, since, redo_s).then(|| state.now - since)
 }
@@ -149,9 +154,41 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState)
 /// holder, so its clock is paused. It is not reset: in a job that mostly computes, each short burst of transfers would then
 /// give a staller its whole time again.
 pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &AttemptState) -> Duration {
+    if attempt.kind == AttemptKind::Audit && waits_for_a_core(state, job, attempt) {
+        return state.now;
+    }
     let pause =
         if is_overtaken(state, attempt) { Duration::ZERO } else { state.throughput.job(job.id).newly_flowed };
     unhindered_since(state, job, attempt).map_or(attempt.clock_start, |since| state.now.min(since + pause))
+}
+
+/// Whether the attempts of its job that were given to its worker earlier take all of that one's cores. A late audit gets no rival, and goes to a
+/// notary, so its clock starts after them. Only those count whose own clocks run, so a worker cannot stop it by never ending one.
+fn waits_for_a_core(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let Some(worker) = state.fleet.get(attempt.runner) else { return false };
+    let is_timed = |it: &&AttemptState| {
+        it.job == job.id
+            && !it.kind.is_background(&job.pipeline, it.task)
+            && unhindered_since(state, job, it).is_some()
+    };
+    let mut ahead = worker.attempts.range(..attempt.id).map(|id| &state.attempts[id]).filter(is_timed);
+    ahead.nth(worker.credible_cores().saturating_sub(1) as usize).is_some()
+}
+
+/// Restarts the clocks of the audits that may have waited for the core of an attempt which has now finished. A worker runs those that it was given together
+/// in the order in which their inputs arrive. Later ones restart no clock, so a worker gains one turn for each attempt that it already had.
+pub(crate) fn pass_core_on(state: &mut State, finished: AttemptId) {
+    let AttemptState { job, runner, started, .. } = state.attempts[&finished];
+    let others: Vec<_> =
+        state.fleet.get(runner).iter().flat_map(|it| it.attempts.range(..finished)).copied().collect();
+    for id in others {
+        let attempt = state.attempts.get_mut(&id).expect("its runner lists it");
+        if (attempt.job, attempt.kind) == (job, AttemptKind::Audit)
+            && started <= attempt.started + FRESH_ATTEMPT_MIN
+        {
+            attempt.clock_start = state.now;
+        }
+    }
 }
 
 /// Whether most of the reducers that finished last had started after this one, now or at any earlier time. Holders serve the oldest reader first,
