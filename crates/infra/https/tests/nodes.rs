@@ -4,11 +4,12 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::{
-    Caller, Client, ClientOptions, Error, Later, NodeRoutes, Postcard, Server, StreamListener, only_for,
-    read_frame, write_frame,
+    Caller, Client, ClientOptions, Error, Later, NodeRoutes, Postcard, Proxies, Server, StreamListener,
+    only_for, read_frame, write_frame,
 };
 use assay_protocol::Peer;
 use axum::{Router, routing::post};
+use hyper_util::client::proxy::matcher::Matcher;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -139,4 +140,29 @@ async fn nodes_that_keep_idle_connections_make_room_for_one_that_has_something_t
     // The idlers themselves would hang up after 15 s.
     tokio::time::timeout(Duration::from_secs(12), admitted).await.expect("idle connections keep it out");
     assert_eq!(ask(&idlers[0], &server, "/who").await.unwrap(), key(10).id());
+}
+
+/// No resolver takes a name with an empty label, so none is asked.
+#[tokio::test]
+async fn a_server_is_found_by_a_name_that_only_the_proxy_can_look_up() {
+    let (server, _) = start(8).await;
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let rules = Matcher::builder().https(proxy.local_addr().unwrap().to_string()).build_lossy();
+    tokio::spawn(async move {
+        loop {
+            let (mut near, mut head) = (proxy.accept().await.unwrap().0, Vec::new());
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(near.read_u8().await.unwrap());
+            }
+            assert!(head.starts_with(b"CONNECT grid..invalid:443 HTTP/1.1\r\n"));
+            let mut far = TcpStream::connect(server.addresses[0]).await.unwrap();
+            near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let options = ClientOptions { proxies: Some(Proxies::new(rules, "test")), ..Default::default() };
+    let client = Client::new(&key(STRANGER), options);
+    let found = client.identify("grid..invalid:443").await.unwrap();
+    assert_eq!(found.id, key(SERVER).id());
+    assert_eq!(ask(&client, &found, "/who").await.unwrap(), key(STRANGER).id());
 }

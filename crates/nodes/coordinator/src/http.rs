@@ -171,6 +171,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .merge(public_routes())
         .routes(routes!(dashboard::overview))
         .routes(routes!(dashboard::view))
+        .routes(routes!(dashboard::study_view))
         .split_for_parts();
     document_what_all_share(&mut document);
     (router, document)

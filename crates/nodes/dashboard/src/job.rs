@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use assay_api::{StageProof, numeric_params};
+use assay_api::{SampleOf, StageProof, numeric_params};
 use assay_commitment::Hash;
 use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
@@ -23,6 +23,7 @@ const SETTINGS_CHARS_MAX: usize = 300;
 pub struct JobView {
     id: JobId,
     name: Option<String>,
+    study: Option<SampleOf>,
     owner: String,
     program: String,
     params: BTreeMap<String, u64>,
@@ -125,6 +126,11 @@ impl JobView {
         Self {
             id: job.id,
             name: job.name.clone(),
+            study: ledger.sample_of(job.id).map(|(study, sample)| SampleOf {
+                id: study.id,
+                name: study.name.clone(),
+                sample: sample.into(),
+            }),
             owner: job.owner_name().into(),
             program: job.pipeline.program.name.clone(),
             params: numeric_params(&job.pipeline.program),

@@ -12,11 +12,14 @@ mod limits;
 mod list;
 mod overview;
 mod page;
+mod study;
 mod task_times;
 mod timeline;
 
 pub use job::JobView;
 pub use limits::limit_of_wait;
-pub use overview::{Overview, OverviewQuery};
+pub use list::ListQuery;
+pub use overview::Overview;
 pub use page::page;
+pub use study::StudyView;
 pub use timeline::{Timeline, Timelines};

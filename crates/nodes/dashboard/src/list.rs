@@ -1,9 +1,21 @@
 //! One page of a list that may have thousands of rows, after a search.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// How many rows a page has.
 const ROWS_MAX: usize = 30;
+
+/// What the reader has searched for, and where the page of each list begins.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct ListQuery {
+    pub(crate) find: String,
+    pub(crate) studies_from: usize,
+    pub(crate) jobs_from: usize,
+    pub(crate) datasets_from: usize,
+    pub(crate) find_sample: String,
+    pub(crate) samples_from: usize,
+}
 
 /// Some rows of a list, and how many others there are.
 #[derive(Serialize)]

@@ -2,21 +2,27 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use assay_api::Dataset;
+use assay_api::{Dataset, StudySummary};
 use assay_dataflow::JobId;
 use assay_ledger::{Ending, Job, Ledger, Phase, UnixTime};
 use assay_scheduler::JobActivity;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::{conviction::ConvictionView, job::work_done_percent, list::ListPage};
+use crate::{
+    conviction::ConvictionView,
+    job::work_done_percent,
+    list::{ListPage, ListQuery},
+};
 
 const LEADERS_MAX: usize = 8;
 const CONVICTIONS_MAX: usize = 6;
 
-/// The dashboard's sidebar: jobs, datasets, the leaderboard and recent convictions. It is the reply to `/v1/overview`.
+/// The dashboard's sidebar: studies, jobs, datasets, the leaderboard and recent convictions. It is the reply to `/v1/overview`.
 #[derive(Serialize)]
 pub struct Overview {
+    /// The newest first.
+    studies: ListPage<StudySummary>,
     /// Unfinished jobs first, then the newest.
     jobs: ListPage<JobRow>,
     /// The job to show if none is chosen, whatever the search.
@@ -27,15 +33,6 @@ pub struct Overview {
     /// The newest first.
     convictions: Vec<ConvictionView>,
     convictions_total: usize,
-}
-
-/// Which rows of the lists to show.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct OverviewQuery {
-    find: String,
-    jobs_from: usize,
-    datasets_from: usize,
 }
 
 #[derive(Serialize)]
@@ -71,11 +68,14 @@ impl Overview {
     pub fn of(
         ledger: &Ledger,
         activities: &BTreeMap<JobId, JobActivity>,
+        mut studies: Vec<StudySummary>,
         mut datasets: Vec<Dataset>,
-        query: &OverviewQuery,
+        query: &ListQuery,
     ) -> Self {
         let mut jobs: Vec<_> = ledger.jobs().collect();
         jobs.sort_by_key(|job| (job.ending.is_some(), Reverse(job.number)));
+        studies.sort_by_key(|study| Reverse(study.created_at));
+        let study_text = |it: &StudySummary| format!("{} {} {}", it.id, it.name, it.owner);
         datasets.sort_by_key(|dataset| Reverse(dataset.bytes));
         let named = |dataset: Dataset| DatasetRow {
             job_name: ledger.job(dataset.job).and_then(|job| job.name.clone()),
@@ -88,6 +88,7 @@ impl Overview {
             .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.points), &account.name));
         let convictions = 0..ledger.convictions().len();
         Self {
+            studies: ListPage::of(studies, &query.find, study_text, query.studies_from),
             first_job: jobs.first().map(|job| job.id),
             jobs: ListPage::of(jobs, &query.find, job_text, query.jobs_from)
                 .map(|job| JobRow::of(job, activities.get(&job.id))),

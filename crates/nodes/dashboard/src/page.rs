@@ -15,6 +15,7 @@ const FILES: &[(&str, &str)] = &[
     ("/dashboard/grid.js", include_str!("../web/grid.js")),
     ("/dashboard/lists.js", include_str!("../web/lists.js")),
     ("/dashboard/outage.js", include_str!("../web/outage.js")),
+    ("/dashboard/study.js", include_str!("../web/study.js")),
     ("/dashboard/job.js", include_str!("../web/job.js")),
     ("/dashboard/timeline.js", include_str!("../web/timeline.js")),
     ("/dashboard/profile.js", include_str!("../web/profile.js")),

@@ -32,7 +32,8 @@ export function heading(job) {
   ];
   return [
     html("h1", job.name ? html("span", job.name) : ["Job ", html("code", job.id)], phase(job)),
-    html("p.note", facts.filter(Boolean).join("  ·  ")),
+    html("p.note", facts.filter(Boolean).join("  ·  "),
+      job.study && [`  ·  sample ${job.study.sample} of `, html("a.link", { href: `#study=${job.study.id}` }, job.study.name)]),
     job.failure && html("p.failure", job.failure),
     html(".figures",
       figure(job.work_done_percent == null ? "–" : `${job.work_done_percent}%`, "of the work done", "gold"),

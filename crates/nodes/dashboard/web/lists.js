@@ -2,16 +2,17 @@
 
 import { count, html, title } from "./dom.js";
 
-/** What the reader has asked for: `find`, and `NAME_from` for each list whose pages they have turned. */
-let wanted = {};
+/** What the reader has asked for: their searches, and `NAME_from` for each list whose pages they have turned. */
+const wanted = {};
 /** The page of each list that was drawn last. */
 const drawn = {};
 
 export const listQuery = () => new URLSearchParams(wanted);
 
-/** Shows every list from its start, and only the rows that fit `find`. */
-export function search(find) {
-  wanted = { find };
+/** Keeps only the rows that fit `text`, and shows these lists from their start. */
+export function search(key, text, lists) {
+  wanted[key] = text;
+  lists.forEach((name) => delete wanted[`${name}_from`]);
   dispatchEvent(new Event("listchange"));
 }
 

@@ -1,4 +1,4 @@
-// The page's main loop: poll, draw, pause. The URL's fragment says which job and which conviction to show.
+// The page's main loop: poll, draw, pause. The URL's fragment says which study, or which job and conviction, to show.
 
 import { Ambiguous, NoAnswer, NotFound, Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
@@ -8,6 +8,7 @@ import { listQuery, search } from "./lists.js";
 import { outage } from "./outage.js";
 import { profile } from "./profile.js";
 import { loadResult, receipt, spectrum } from "./result.js";
+import { sampleRows, studies, studyHeading } from "./study.js";
 import { taint } from "./taint.js";
 import { timeline } from "./timeline.js";
 
@@ -39,16 +40,30 @@ async function draw() {
   const fragment = location.hash;
   await drawCluster();
   const overview = await get(`/v1/overview?${listQuery()}`);
-  const job = await findJob(chosen("job") || overview.first_job);
+  const study = chosen("study") && (await findStudy(chosen("study")));
+  const job = !chosen("study") && (await findJob(chosen("job") || overview.first_job));
+  show("studies", studies(overview, study?.id));
   show("jobs", jobs(overview, job?.id));
   show("store", store(cluster.room, overview.datasets));
   show("leaders", leaders(overview));
   show("convictions", convictions(overview));
+  if (study) showSections({ heading: studyHeading(study), samples: sampleRows(study) });
   if (job) await drawJob(job);
   drawnFor = fragment;
 }
 
-const showOnly = (...heading) => document.querySelectorAll("main section").forEach(({ id }) => show(id, id === "heading" && heading));
+/** Fills these sections of the main part, and empties the others. */
+const showSections = (contents) => document.querySelectorAll("main section").forEach(({ id }) => show(id, contents[id]));
+const showOnly = (...heading) => showSections({ heading });
+
+async function findStudy(text) {
+  try {
+    return await get(`/v1/studies/${encodeURIComponent(text)}/view?${listQuery()}`);
+  } catch (error) {
+    if (!(error instanceof NotFound)) throw error;
+    showOnly(html("h1", error instanceof Ambiguous ? "Which study?" : "No such study"), html("p.failure", error.message));
+  }
+}
 
 /** Takes what the commands take for a job. If that is not one job, the page says so in its place. */
 async function findJob(text) {
@@ -77,6 +92,7 @@ function drawOutage(error) {
 async function drawJob(job) {
   const { id } = job;
   const explanation = job.ended_at ? null : await get(`/v1/jobs/${id}/explanation`);
+  show("samples");
   show("heading", heading(job));
   show("stages", stages(job, explanation));
   const width = cardWidth();
@@ -104,7 +120,8 @@ byId("sign-in").addEventListener("submit", (event) => {
   token.set(byId("token").value.trim());
   wake();
 });
-byId("find").addEventListener("input", ({ target }) => search(target.value));
+byId("find").addEventListener("input", ({ target }) => search("find", target.value, ["studies", "jobs", "datasets"]));
+byId("find-sample").addEventListener("input", ({ target }) => search("find_sample", target.value, ["samples"]));
 addEventListener("listchange", () => wake());
 addEventListener("hashchange", () => {
   // A frozen coordinator is given up on only after a timeout.

@@ -78,7 +78,7 @@ impl ProgressLog {
             Some(why) => {
                 if self.advise_at.take_if(|at| *at <= Instant::now()).is_some() {
                     let advice = match report.proxy_trouble {
-                        Some(_) => "Check https_proxy, or show this to whoever runs your network",
+                        Some(_) => "Check https_proxy, or show this to whoever runs your network or the grid",
                         None => {
                             "If your network needs a proxy, name it in https_proxy. Otherwise the grid may be down or \
                              the invitation out of date: ask its operator"

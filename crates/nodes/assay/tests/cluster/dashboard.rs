@@ -210,3 +210,42 @@ fn a_pipeline_on_samples_shows_its_own_parameters_and_no_others() {
     let script = "return [await until(() => text('.settings')), text('#heading').includes('samples')];";
     assert_eq!(drive(&cluster, script), json!(["k=21 scale=1000 min_count=2", false]));
 }
+
+#[test]
+fn a_study_shows_its_versions_and_its_samples_with_the_lacking_ones_first() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("2K", 1));
+    let job = cluster.wait(reads.submit(&cluster, "")).unwrap().id;
+    let script = format!(
+        "const {{ get }} = await import('/dashboard/api.js');
+        await until(() => text('#connection') === 'live');
+        const post = async (path, body) => {{
+            const edit = `${{(await get('/v1/edits')).mark}} ${{Math.floor(Math.random() * 1e9)}}`;
+            const headers = {{ authorization: `Bearer ${{sessionStorage.token}}`, 'content-type': 'application/json', 'assay-edit': edit }};
+            const reply = await fetch(path, {{ method: 'POST', headers, body: JSON.stringify(body) }});
+            return reply.ok ? reply.json() : Promise.reject(await reply.text());
+        }};
+        const {{ params }} = (await get('/v1/jobs/{job}/receipt')).program;
+        const {{ id }} = await post('/v1/studies', {{ name: '<b>estuary', params }});
+        await post(`/v1/studies/${{id}}/samples`, {{ params, samples: [{{ name: 'good', job: '{job}', fields: {{ site: 'marsh' }} }}] }});
+        const bad = Array.from({{ length: 32 }}, (_, at) => ({{ name: `bad-${{at}}`, problem: 'its file is cut short' }}));
+        await post(`/v1/studies/${{id}}/samples`, {{ params, samples: bad }});
+
+        const click = (selector) => document.querySelector(selector).click();
+        await until(() => text('#studies .state') === '32 lacking');
+        click('#studies .row');
+        await until(() => text('#samples .pages span') === '1–30 of 33');
+        const seen = [text('main h1 span'), text('#samples .name'), text('#samples .reason'), text('#stages')];
+        click('#heading .tab');
+        await until(() => text('#heading .shown') === '1' && text('#samples h2') === 'Samples1');
+        click('#heading .tab:last-child');
+        const find = document.getElementById('find-sample');
+        find.value = 'marsh', find.dispatchEvent(new Event('input'));
+        await until(() => text('#samples h2') === 'Samples1 of 33');
+        click('#samples .row');
+        await until(() => text('#heading').includes('sample good of <b>estuary') && text('#samples') === '');
+        location.hash = 'study=other';
+        await until(() => text('main h1') === 'No such study');
+        return seen;"
+    );
+    assert_eq!(drive(&cluster, &script), json!(["<b>estuary", "bad-0", "its file is cut short", ""]));
+}

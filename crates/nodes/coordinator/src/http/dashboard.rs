@@ -3,14 +3,20 @@
 use std::sync::Arc;
 
 use assay_api::{Cause, JobProfile, ProfileQuery};
-use assay_dashboard::{JobView, Overview, OverviewQuery};
+use assay_dashboard::{JobView, ListQuery, Overview, StudyView};
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use super::{Api, JsonReply, auth::Reader, datasets, lookup::find};
+use super::{
+    Api, JsonReply,
+    auth::{NamedReader, Reader},
+    datasets,
+    lookup::find,
+    studies,
+};
 use crate::shared::{Shared, unix_time};
 
 /// A view of 400,000 tasks takes some 50 ms. However many people watch, they get one core between them.
@@ -21,12 +27,13 @@ static VIEWING: Mutex<()> = Mutex::const_new(());
 pub async fn overview(
     State(shared): Api,
     Reader(ledger): Reader,
-    Query(query): Query<OverviewQuery>,
+    Query(query): Query<ListQuery>,
 ) -> JsonReply<Overview> {
     in_turn(move || {
         let datasets =
             ledger.kept_inputs().map(|kept| datasets::describe(&shared, &ledger, kept, None)).collect();
-        Ok(Json(Overview::of(&ledger, &shared.view().jobs, datasets, &query)))
+        let studies = ledger.studies().map(|study| studies::summary(&ledger, study, study.version)).collect();
+        Ok(Json(Overview::of(&ledger, &shared.view().jobs, studies, datasets, &query)))
     })
     .await
 }
@@ -39,6 +46,21 @@ pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<Str
         let job = find(&ledger, &id)?;
         let timeline = shared.timelines().of(job.id);
         Ok(Json(JobView::of(&ledger, job, shared.view().jobs.get(&job.id), timeline)))
+    })
+    .await
+}
+
+/// Sum up a study for the dashboard, with one page of its samples.
+#[utoipa::path(get, path = "/v1/studies/{id}/view", tag = "dashboard", params(("id" = String, Path)),
+    responses((status = OK, content_type = "application/json")))]
+pub async fn study_view(
+    NamedReader(ledger, caller, _): NamedReader,
+    Path(text): Path<String>,
+    Query(query): Query<ListQuery>,
+) -> JsonReply<StudyView> {
+    in_turn(move || {
+        let (study, version) = studies::find(&ledger, &caller, &text, false)?;
+        Ok(Json(StudyView::of(studies::status(&ledger, study, version, false), study.version, &query)))
     })
     .await
 }

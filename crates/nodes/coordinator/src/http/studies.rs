@@ -177,7 +177,7 @@ fn to_change<'a>(submitter: &'a Submitter, text: &str) -> Result<&'a Study, Prob
 }
 
 /// The study and the version that `text` names.
-fn find<'a>(
+pub(super) fn find<'a>(
     ledger: &'a Ledger,
     caller: &str,
     text: &str,

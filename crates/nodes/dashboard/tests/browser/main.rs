@@ -97,7 +97,8 @@ fn views() -> (serde_json::Value, serde_json::Value, JobProfile) {
     let job = JobView::of(&ledger, ledger.job(JOB).unwrap(), activities.get(&JOB), timelines.of(JOB));
     let profile = timelines.of(JOB).profile(ledger.job(JOB).unwrap(), NOW + 3600, Default::default());
     (
-        serde_json::to_value(Overview::of(&ledger, &activities, vec![], &Default::default())).unwrap(),
+        serde_json::to_value(Overview::of(&ledger, &activities, vec![], vec![], &Default::default()))
+            .unwrap(),
         serde_json::to_value(job).unwrap(),
         profile,
     )
@@ -190,7 +191,8 @@ async fn a_job_does_not_count_a_wrong_result_that_was_caught_in_another() {
     let view = serde_json::to_value(JobView::of(&ledger, job, None, timelines.of(JOB))).unwrap();
     assert!(view.to_string().contains("volunteer-0"), "the conviction did not touch this job: {view}");
     let overview =
-        serde_json::to_value(Overview::of(&ledger, &BTreeMap::new(), vec![], &Default::default())).unwrap();
+        serde_json::to_value(Overview::of(&ledger, &BTreeMap::new(), vec![], vec![], &Default::default()))
+            .unwrap();
     let url = serve(overview, view, timelines.of(JOB).profile(job, NOW, Default::default())).await;
     let page = browse(&format!("{url}/dashboard#token=secret&job={JOB}"), &[]).await;
     assert!(page.contains("<b>0</b><span>wrong results caught"), "{page}");
