@@ -107,7 +107,7 @@ impl Updater {
         Some(match &self.step {
             UpdateStep::NotNeeded => return None,
             UpdateStep::NotAllowed => {
-                "The project needs a newer release, and assay may not update itself. Install that release, or allow updates".into()
+                "It may not update itself, and the project needs a newer release. Install that, or allow updates".into()
             },
             UpdateStep::Fetching(_) => "Getting a newer release".into(),
             UpdateStep::Waiting => {
