@@ -38,3 +38,14 @@ failed, as it should, when we made the page insert strings as markup.
 - The timeline of throughput could have come from the leader with its other figures. Then it would be sent five times a second, and be lost with every failover and at the job's end. Instead
   each coordinator notes the figures once a second, and halves a timeline's points whenever it has 96. A restarted coordinator has lost its timelines.
 - The page called people liars, in red. Faulty memory looks exactly the same to the grid, so it now says "wrong result", and says that too.
+
+**Thousands of jobs.** A study of 3,000 samples is 3,000 jobs and as many datasets. The page showed 30 and 20 of them, and fetched every dataset at each poll to pick those 20.
+We could have sent whole lists and searched them in the browser, or had the coordinator search and send one page. The API's own lists show what the first would cost:
+
+| One reply, with 3,000 of each | Whole list | One page |
+|---|---|---|
+| Jobs and datasets | 5.6 MB, 91 ms | 12 kB, 12 ms (15 ms with a search) |
+| A study's samples | 642 kB, 18 ms | 6.7 kB, 12 ms |
+
+These are medians of nine requests by curl over loopback, to a development build on a busy machine. So the coordinator pages, with one type for all four lists. A "more" button would have let a poll grow without bound.
+In Chromium, in single runs, the page was live 0.45 s after it was opened, a search took 0.1 s, and the study appeared in 0.35 s. The coordinator still visits every row to sort it, so its time grows with the list.
