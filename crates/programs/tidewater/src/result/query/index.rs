@@ -23,8 +23,11 @@ use crate::{
     },
 };
 
-/// A span ends with the bucket that brings it to this size. Its hashes take about 0.5% of that.
+/// A span ends with the bucket that brings it to this size. Its hashes take 0.5% to 2% of that, the more the smaller its buckets are.
 const SPAN_BYTES: u64 = if cfg!(test) { 200 } else { 64 << 10 };
+/// A span's subtrees have from about this many buckets to twice as many. A proof hashes again each one that it shows a bucket of,
+/// and joins all the others. For a gene in a million buckets, the two take equally long.
+const SUBTREE_BUCKETS: usize = if cfg!(test) { 2 } else { 64 };
 
 /// The index of a whole result.
 pub struct GraphIndex {
@@ -48,6 +51,7 @@ pub(super) struct Span {
     base: u32,
     /// The first and the last of these are not empty.
     pub buckets: Range<u32>,
+    /// Each with the last bucket that it has.
     pub subtrees: Box<[(u32, Hash)]>,
 }
 
@@ -69,7 +73,7 @@ impl Span {
 }
 
 /// Adds a block to the last of `leaves`, or to a new one.
-pub(super) fn add_to_leaves(leaves: &mut Vec<Leaf>, bucket: u32, block: &[u8]) {
+fn add_to_leaves(leaves: &mut Vec<Leaf>, bucket: u32, block: &[u8]) {
     let mut leaf = leaves.pop_if(|leaf| leaf.bucket == bucket).unwrap_or(Leaf::new(bucket));
     leaf.add_block(block);
     leaves.push(leaf);
@@ -103,12 +107,18 @@ impl ShardIndex {
     fn add_span(&mut self, offset: u64, bytes: &blake3::Hasher, leaves: &[Leaf]) {
         let (Some(first), Some(last)) = (leaves.first(), leaves.last()) else { return };
         let buckets = first.bucket..last.bucket + 1;
-        let mut forest = MerkleForest::new(buckets.clone());
-        leaves.iter().for_each(|leaf| forest.push(leaf.bucket, leaf.hash));
+        let width = (buckets.len() * SUBTREE_BUCKETS / leaves.len()).next_power_of_two() as u32;
+        let subtrees = leaves.chunk_by(|a, b| a.bucket / width == b.bucket / width).flat_map(|leaves| {
+            let start = leaves[0].bucket / width * width;
+            let mut forest = MerkleForest::new(start.max(buckets.start)..(start + width).min(buckets.end));
+            leaves.iter().for_each(|leaf| forest.push(leaf.bucket, leaf.hash));
+            forest.finish()
+        });
+        let subtrees = subtrees.collect();
         let base = self.spans.last().map_or(self.header.buckets.start, |span| span.buckets.end - 1);
         let name = PieceRef { hash: bytes.finalize().into(), bytes: bytes.count() };
         let place = SpanPlace { shard: 0, offset, name };
-        self.spans.push(Span { place, base, buckets, subtrees: forest.finish().into() });
+        self.spans.push(Span { place, base, buckets, subtrees });
     }
 }
 

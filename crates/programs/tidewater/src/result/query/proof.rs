@@ -19,7 +19,7 @@ use assay_commitment::{Hash, Piece};
 use assay_program::Fault;
 
 use super::{
-    index::{GraphIndex, SpanPlace, add_to_leaves},
+    index::{GraphIndex, SpanPlace},
     lookup::Lookup,
 };
 use crate::{
@@ -218,33 +218,46 @@ impl ProofPlan<'_> {
         subtrees.for_each(|&(bucket, hash)| hidden.push(bucket, hash));
     }
 
-    /// Shows each bucket that is wanted, or is next to an empty one that is.
+    /// Shows each bucket that is wanted, or is next to an empty one that is. Only their own subtrees are hashed again.
     fn read_span(&self, at: usize, span: &Piece, proof: &mut ProofWriter<impl Write>) -> Result<(), Fault> {
         let spans = &self.index.spans;
-        let mut leaves = Vec::new();
+        let mut buckets = Vec::new();
         let mut frames = spans[at].frames(span);
         while let Some(bucket) = frames.advance()? {
-            add_to_leaves(&mut leaves, bucket, frames.payload());
+            buckets.push(bucket);
         }
+        buckets.dedup();
+        buckets.push(spans.get(at + 1).map_or(BUCKETS, |span| span.buckets.start));
+        let mut buckets = &buckets[..];
         let mut after_previous = spans[..at].last().map_or(0, |span| span.buckets.end);
-        let next_span = spans.get(at + 1).map_or(BUCKETS, |span| span.buckets.start);
         let mut frames = spans[at].frames(span);
         let mut upcoming = frames.advance()?;
-        for (place, leaf) in leaves.iter().enumerate() {
-            let next = leaves.get(place + 1).map_or(next_span, |leaf| leaf.bucket);
-            let is_shown = has_any(self.wanted, after_previous..next);
-            if is_shown {
-                proof.end_gap(leaf.bucket)?;
-            } else {
-                proof.hidden.push(leaf.bucket, leaf.hash);
+        for &(last, hash) in &spans[at].subtrees {
+            let held = buckets.partition_point(|&bucket| bucket <= last);
+            let is_opened = has_any(self.wanted, after_previous..buckets[held]);
+            if !is_opened {
+                proof.hidden.push(last, hash);
             }
-            while upcoming == Some(leaf.bucket) {
+            for &[bucket, next] in buckets[..=held].array_windows() {
+                let is_shown = is_opened && has_any(self.wanted, after_previous..next);
                 if is_shown {
-                    proof.put(leaf.bucket, SHOWN, frames.payload())?;
+                    proof.end_gap(bucket)?;
                 }
-                upcoming = frames.advance()?;
+                let mut hidden = (is_opened && !is_shown).then(|| Leaf::new(bucket));
+                while upcoming == Some(bucket) {
+                    match &mut hidden {
+                        Some(leaf) => leaf.add_block(frames.payload()),
+                        None if is_shown => proof.put(bucket, SHOWN, frames.payload())?,
+                        None => {}
+                    }
+                    upcoming = frames.advance()?;
+                }
+                if let Some(leaf) = hidden {
+                    proof.hidden.push(bucket, leaf.hash);
+                }
+                after_previous = bucket + 1;
             }
-            after_previous = leaf.bucket + 1;
+            buckets = &buckets[held..];
         }
         Ok(())
     }
