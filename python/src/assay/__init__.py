@@ -11,7 +11,7 @@ from ._program import Error
 from .dataset import Dataset
 from .grid import Grid, Job, JobFailed
 from .local import export_matrix, matrix, merge, reference
-from .lookup import Coverage, PublishedResult
+from .lookup import Coverage, PublishedResult, PublishedStudy, SampleCoverage
 from .result import Result
 
 __all__ = [
@@ -22,7 +22,9 @@ __all__ = [
     "Job",
     "JobFailed",
     "PublishedResult",
+    "PublishedStudy",
     "Result",
+    "SampleCoverage",
     "export_matrix",
     "matrix",
     "merge",

@@ -1,4 +1,4 @@
-"""Looking up k-mers and genes, in a folder or in a result that stays on a grid."""
+"""Looking up k-mers and genes, in a folder or in a result or study that stays on a grid."""
 
 from __future__ import annotations
 
@@ -6,7 +6,8 @@ import json
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, TypedDict
+from itertools import groupby
+from typing import TYPE_CHECKING, Any, TypedDict
 
 import numpy
 
@@ -29,14 +30,19 @@ class Coverage(TypedDict):
     median_count: int | None
 
 
-class Searchable(ABC):
-    """A k-mer result. From a grid, only what is needed is fetched, and every count is proven against the receipt."""
+class SampleCoverage(Coverage):
+    """What one sample of a study has of one sequence."""
 
-    def query(self, kmers: str | bytes | Iterable[str | bytes]) -> NDArray[numpy.uint64]:
-        """The count of each k-mer in a list, or along one sequence, from either strand.
+    sample: str
 
-        It is 0 for a k-mer that is not solid, or has an N.
-        """
+
+class _Queried(ABC):
+    @abstractmethod
+    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
+        """What `assay result query` prints for this."""
+
+    def _count_lines(self, kmers: str | bytes | Iterable[str | bytes]) -> tuple[list[str], int | None]:
+        """The lines that the program prints, and how many k-mers a list has."""
         if isinstance(kmers, bytes):
             kmers = kmers.decode()
         entries = [kmers] if isinstance(kmers, str) else [_as_text(kmer) for kmer in kmers]
@@ -44,33 +50,67 @@ class Searchable(ABC):
             # The program splits its input at white space, so the later counts would belong to other k-mers.
             if len(entry.split()) != 1:
                 raise Error(f"entry {place}, {entry!r}, is not one k-mer")
-        lines = self._query(["-"], "".join(f"{entry}\n" for entry in entries))
-        if not isinstance(kmers, str) and lines.count("\n") != len(entries):
-            raise Error("an entry is longer than k; give a sequence alone, and not in a list")
-        return numpy.array([int(count) for count in lines.split()[1::2]], dtype=numpy.uint64)
+        printed = self._query(["-"], "".join(f"{entry}\n" for entry in entries))
+        return printed.split("\n")[:-1], None if isinstance(kmers, str) else len(entries)
+
+    def _coverage(self, file: StrPath) -> list[Any]:
+        return list(json.loads(self._query(["--json", f"--fasta={os.fspath(file)}"])))
+
+
+class Searchable(_Queried):
+    """A k-mer result. From a grid, only what is needed is fetched, and every count is proven against the receipt."""
+
+    def query(self, kmers: str | bytes | Iterable[str | bytes]) -> NDArray[numpy.uint64]:
+        """The count of each k-mer in a list, or along one sequence, from either strand.
+
+        It is 0 for a k-mer that is not solid, or has an N.
+        """
+        return _counts_in(*self._count_lines(kmers))
 
     def query_fasta(self, file: StrPath) -> list[Coverage]:
         """How much of each sequence in a FASTA file the result has. K-mers with an N are left out."""
-        return list(json.loads(self._query(["--json", f"--fasta={os.fspath(file)}"])))
+        return self._coverage(file)
 
-    @abstractmethod
-    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
-        """What `assay result query` prints for this result."""
+
+class SearchableStudy(_Queried):
+    """A study. Every count is proven against its signed list of samples. A warning names those that have no result."""
+
+    def query(self, kmers: str | bytes | Iterable[str | bytes]) -> dict[str, NDArray[numpy.uint64]]:
+        """For each sample, the count of each k-mer in a list, or along one sequence, as for one result."""
+        (_header, *lines), listed = self._count_lines(kmers)
+        samples = groupby(lines, lambda line: line.partition("\t")[0])
+        return {sample: _counts_in(list(its_lines), listed) for sample, its_lines in samples}
+
+    def query_fasta(self, file: StrPath) -> list[SampleCoverage]:
+        """A row for each sample and each sequence in a FASTA file, as `pandas.DataFrame` takes them."""
+        return self._coverage(file)
+
+
+def _counts_in(lines: list[str], listed: int | None) -> NDArray[numpy.uint64]:
+    if listed not in (None, len(lines)):
+        raise Error("an entry is longer than k; give a sequence alone, and not in a list")
+    return numpy.array([int(line.rpartition("\t")[2]) for line in lines], dtype=numpy.uint64)
 
 
 def _as_text(kmer: object) -> str:
     return kmer.decode() if isinstance(kmer, bytes) else str(kmer)
 
 
-class PublishedResult(Searchable):
-    """A result that has a public page. It needs no token. Give `grid_key`, or the server could sign any result."""
-
+class _Published(_Queried):
     def __init__(self, url: str, *, grid_key: str | None = None, ca: StrPath | None = None) -> None:
         self.url = url
         self._flags = flags(grid_key=grid_key, ca=ca)
 
     def __repr__(self) -> str:
-        return f"<assay.PublishedResult {self.url}>"
+        return f"<assay.{type(self).__name__} {self.url}>"
 
     def _query(self, arguments: list[str], stdin: str | None = None) -> str:
         return _program.output(["result", "query", *self._flags, self.url, *arguments], stdin=stdin)
+
+
+class PublishedResult(_Published, Searchable):
+    """A result that has a public page. It needs no token. Give `grid_key`, or the server could sign any result."""
+
+
+class PublishedStudy(_Published, SearchableStudy):
+    """A study that has a public page. It needs no token. Give `grid_key`, or the server could sign any study."""

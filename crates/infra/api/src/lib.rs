@@ -49,7 +49,9 @@ pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,
     RankedAccount, RankedTeam, RequestSecret, RequestStatus,
 };
-pub use publication::{Contributor, NewPublication, PublicFile, PublicResult, PublishedAt, ResultLink};
+pub use publication::{
+    Contributor, NewPublication, PublicFile, PublicResult, Published, PublishedAt, ResultLink,
+};
 pub use receipt::{
     Ancestor, BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, ReceiptWithAncestors, RemainingRisk,
     SignedReceipt, StageProof,

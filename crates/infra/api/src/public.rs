@@ -23,6 +23,12 @@ pub struct PublicSummary {
     pub teams: Vec<RankedTeam>,
     /// The latest published results, newest first.
     pub results: Vec<ResultLink>,
+    /// The latest published studies, newest first.
+    #[serde(default)]
+    pub studies: Vec<ResultLink>,
+    /// How many results and studies are published. `/v1/public/results` lists them all.
+    #[serde(default)]
+    pub published_total: u64,
     /// Empty until the operator says where the releases are.
     pub downloads: Vec<Download>,
 }

@@ -29,10 +29,19 @@ pub struct PublishedAt {
     pub url: String,
 }
 
-/// A published result, as the public page lists it.
+/// All that is published, newest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Published {
+    /// Each has its page at `/studies/ID`.
+    pub studies: Vec<ResultLink>,
+    /// Each has its page at `/results/ID`. A study's samples are not among them.
+    pub results: Vec<ResultLink>,
+}
+
+/// A published result or study, as the public page lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ResultLink {
-    /// The job's id. Its page is at `/results/ID`.
+    /// The job's id, or the study's.
     #[schema(value_type = String)]
     pub id: JobId,
     /// The title of its page.

@@ -92,6 +92,24 @@ fn malformed_reads_are_named_and_leave_no_result() {
 }
 
 #[test]
+fn a_matrix_of_folders_names_its_columns_on_request_and_leaves_out_rare_kmers() {
+    let shell = Shell::new();
+    shell.write("a.fa", ">a\nAAAAAAAAAAAAC\n");
+    shell.write("b.fa", ">b\nAAAAAAAAAAA\n");
+    for name in ["a", "b"] {
+        assert_eq!(shell.run(&format!("reference --k 11 --min-count 1 --out {name} {name}.fa")).0, 0);
+    }
+    let matrix = |flags: &str| shell.run(&format!("result export matrix --min-samples 2{flags} a b")).1;
+    assert_eq!(matrix(""), "AAAAAAAAAAA\t2\t1\n");
+    assert_eq!(matrix(" --header"), "kmer\ta\tb\nAAAAAAAAAAA\t2\t1\n");
+    assert_eq!(
+        matrix(" --format mtx"),
+        "%%MatrixMarket matrix coordinate integer general\n%column a\n%column b\n%row AAAAAAAAAAA\n1 2 2\n1 1 2\n1 2 1\n"
+    );
+    assert_eq!(shell.run("result export kmers --min-samples 2 a").0, 2);
+}
+
+#[test]
 fn no_figure_is_printed_that_could_pass_for_an_absence() {
     let shell = Shell::new();
     for (out, flags) in [("all", "--min-count 1"), ("solid", ""), ("good", "--min-count 1 --min-quality 20")]

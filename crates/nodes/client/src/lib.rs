@@ -32,6 +32,7 @@ mod origin;
 mod params;
 mod plan;
 mod remote_graph;
+mod remote_study;
 mod repeats;
 mod result_folder;
 mod selection;

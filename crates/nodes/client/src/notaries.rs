@@ -177,6 +177,15 @@ impl NotaryPool {
         }
     }
 
+    /// A pool for another purpose. Each passes over a notary that has failed the other.
+    pub fn sibling(&self, purpose: Purpose, admission: Admission) -> Self {
+        let sibling = Self::new(&self.list.client, purpose, admission);
+        if sibling.ids() == self.ids() {
+            *sibling.list.notaries.lock().unwrap() = self.list.notaries.lock().unwrap().clone();
+        }
+        sibling
+    }
+
     /// The same, for a transfer that has begun, and would lose its work if it gave up in an outage.
     pub fn patient(self) -> Self {
         Self { is_patient: true, ..self }

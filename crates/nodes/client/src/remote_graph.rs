@@ -33,15 +33,14 @@ const PROOFS_IN_FLIGHT: usize = 8;
 /// A proof ends with the bucket that takes it past 16 MB, so only a server that never stops sends this much.
 const REPLY_BYTES_MAX: usize = 1 << 30;
 
-/// A k-mer result on a grid, whose receipt has been checked.
+/// A k-mer result on a grid, whose root the grid has signed.
 pub(crate) struct RemoteGraph {
     pub params: Params,
-    root: Hash,
-    server: Server,
-    wait_notice: Once,
+    pub root: Hash,
+    pub server: Server,
 }
 
-enum Server {
+pub(crate) enum Server {
     Notaries(NotaryPool, JobId),
     /// With the URL that gives proofs.
     Public(reqwest::Client, Url),
@@ -62,7 +61,7 @@ impl RemoteGraph {
     /// `page` is the URL that `assay job publish` printed. No token is sent there.
     pub async fn published_at(page: &str, ca: Option<&Path>, pinned: Option<NodeId>) -> anyhow::Result<Self> {
         let (api, job) = public_api(page).with_context(|| {
-            format!("{page} is not the page of a published result, like https://grid.example.org/results/ID")
+            format!("{page} is not the page of a published result or study, like https://grid.example.org/results/ID")
         })?;
         let http = public_http_client(ca, PUBLIC_SILENCE_MAX)?;
         let reply = persist(|| gather(http.get(format!("{api}/receipt")), PUBLIC_SILENCE_MAX)).await;
@@ -84,12 +83,7 @@ impl RemoteGraph {
             receipt.program.name == assay_tidewater::NAME,
             "job {job} is a user's pipeline, and not the k-mer job"
         );
-        Ok(Self {
-            params: Params::from_json(&receipt.program.params)?,
-            root: receipt.root,
-            server,
-            wait_notice: Once::new(),
-        })
+        Ok(Self { params: Params::from_json(&receipt.program.params)?, root: receipt.root, server })
     }
 
     /// How many proofs are worth asking for at once.
@@ -124,8 +118,11 @@ impl RemoteGraph {
                 }
             };
             if let Step::Indexing = step {
-                self.wait_notice.call_once(|| {
-                    eprintln!("Waiting for the grid to index this result. Later look-ups will be quicker.")
+                static NOTICE: Once = Once::new();
+                NOTICE.call_once(|| {
+                    eprintln!(
+                        "Waiting for the grid to index what it has stored. Later look-ups will be quicker."
+                    )
                 });
                 sleep(backoff(0)).await;
             }
@@ -172,7 +169,7 @@ fn public_api(page: &str) -> Option<(Url, JobId)> {
 }
 
 /// Asks again while a server that answers is busy, as one is during an election, or breaks off.
-async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
+pub(crate) async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
     ask: impl Fn() -> F,
 ) -> Result<T, RequestFailure> {
     let began = Instant::now();
@@ -196,7 +193,10 @@ async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
 }
 
 /// The URL that answered, and what it sent.
-async fn gather(request: RequestBuilder, silence_max: Duration) -> Result<(Url, Vec<u8>), RequestFailure> {
+pub(crate) async fn gather(
+    request: RequestBuilder,
+    silence_max: Duration,
+) -> Result<(Url, Vec<u8>), RequestFailure> {
     let mut response = Flow::send(request, silence_max).await?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {

@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::Context;
 use assay_api::{RECEIPT_FILE, SignedReceipt};
-use assay_commitment::{NodeId, PieceRef};
-use assay_dataflow::ResultFile;
+use assay_commitment::{Hash, NodeId, PieceRef};
+use assay_dataflow::{JobId, ResultFile};
 use walkdir::WalkDir;
 
 use crate::{
@@ -82,6 +82,8 @@ pub(crate) struct KmerResultChecker {
     /// `None` for a folder with neither a receipt nor an [`Origin`].
     listed: Option<BTreeMap<PathBuf, PieceRef>>,
     mismatch: &'static str,
+    /// The job and the root in its receipt, if it has one.
+    pub signed_as: Option<(JobId, Hash)>,
 }
 
 impl KmerResultChecker {
@@ -98,7 +100,7 @@ impl KmerResultChecker {
                 }
                 let listed = Origin::read(dir)?.map(|origin| list(&origin.files));
                 let mismatch = "it does not match origin.json; make the result again";
-                return Ok(Self { dir: dir.into(), listed, mismatch });
+                return Ok(Self { dir: dir.into(), listed, mismatch, signed_as: None });
             }
             signed => signed?,
         };
@@ -109,7 +111,8 @@ impl KmerResultChecker {
             dir.display()
         );
         let mismatch = "it does not match the receipt; fetch the result again";
-        Ok(Self { dir: dir.into(), listed: Some(list(&signed.files)), mismatch })
+        let signed_as = Some((signed.receipt.job, signed.receipt.root));
+        Ok(Self { dir: dir.into(), listed: Some(list(&signed.files)), mismatch, signed_as })
     }
 
     /// `path` begins with the result's folder.

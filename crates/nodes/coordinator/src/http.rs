@@ -99,7 +99,8 @@ pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>, public: PublicC
     let router =
         router.layer(from_fn_with_state((shared.clone(), Default::default()), bodies::limit_replies));
     let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
-    let router = router.layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
+    let router = router.layer(map_response(as_problem)).layer(map_response(assay_website::not_found_page));
+    let router = router.layer(describe).with_state(shared.clone());
     let router = router.layer(Extension(gateway)).layer(Extension(public));
     let router = router.layer(Extension(Arc::new(PublishedResults::new(shared.clone()))));
     rate_limited(router.merge(scrape::router(shared.clone())), shared)
@@ -181,9 +182,12 @@ fn public_routes() -> OpenApiRouter<Arc<Shared>> {
     let lookups = OpenApiRouter::new()
         .routes(routes!(publication::proof))
         .routes(routes!(publication::search))
+        .routes(routes!(publication::proofs))
+        .routes(routes!(publication::searches))
         .layer(DefaultBodyLimit::max(assay_api::lookup::REQUEST_BYTES_MAX));
     OpenApiRouter::new()
         .routes(routes!(public::summary))
+        .routes(routes!(public::published))
         .routes(routes!(publication::page))
         .routes(routes!(publication::receipt))
         .routes(routes!(publication::short_receipt))

@@ -16,6 +16,8 @@ pub(crate) struct PublicCache(Arc<Mutex<Option<Arc<PublicSnapshot>>>>);
 pub(crate) struct PublicSnapshot {
     /// An [`assay_api::PublicSummary`], ready to send.
     pub json: Bytes,
+    /// An [`assay_api::Published`], ready to send.
+    pub published: Bytes,
     pub ranking: Ranking,
     taken: Instant,
 }
@@ -37,8 +39,12 @@ impl PublicCache {
         let computing = spawn_blocking(move || {
             let ranking = Ranking::of_accounts(ledger.members());
             let summary = assay_website::summary(&ledger, &ranking, fleet);
-            let json = serde_json::to_vec(&summary).expect("our own types always serialize").into();
-            cached.insert(Arc::new(PublicSnapshot { json, ranking, taken: Instant::now() })).clone()
+            let [json, published] =
+                [serde_json::to_vec(&summary), serde_json::to_vec(&assay_website::published(&ledger))]
+                    .map(|json| json.expect("our own types always serialize").into());
+            cached
+                .insert(Arc::new(PublicSnapshot { json, published, ranking, taken: Instant::now() }))
+                .clone()
         });
         computing.await.map_err(|_shutting_down| Unavailable::CatchingUp)
     }

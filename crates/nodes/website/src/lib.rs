@@ -11,7 +11,7 @@ mod result;
 mod summary;
 pub mod text;
 
-pub use page::page;
+pub use page::{not_found_page, page};
 pub use ranking::Ranking;
-pub use result::{ResultContents, result};
-pub use summary::summary;
+pub use result::{ResultContents, is_searchable, result};
+pub use summary::{published, summary};

@@ -1,6 +1,7 @@
 //! What a published result's page shows. Its size is bounded, whatever the size of the job.
 
 use assay_api::{Contributor, PublicFile, PublicResult, SignedReceipt, numeric_params};
+use assay_dataflow::ProgramRef;
 use assay_ledger::{Job, Members, Publication};
 use assay_program::{InputSummary, without_folders};
 use itertools::Itertools;
@@ -42,11 +43,11 @@ impl ResultContents {
             points: 0,
         })
     }
+}
 
-    /// Whether it is a result of the k-mer job, and so can be searched.
-    pub fn is_of_kmers(&self) -> bool {
-        self.0.program == "tidewater"
-    }
+/// Whether it is the k-mer job, whose results can be searched.
+pub fn is_searchable(program: &ProgramRef) -> bool {
+    program.name == "tidewater"
 }
 
 /// The receipt of a job from before format 8 has whole paths.

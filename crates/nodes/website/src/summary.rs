@@ -2,8 +2,10 @@
 
 use std::{cmp::Reverse, collections::HashMap};
 
-use assay_api::{Download, Fleet, PublicProgress, PublicSummary, RankedAccount, RankedTeam, ResultLink};
-use assay_ledger::{Ledger, Members, Phase};
+use assay_api::{
+    Download, Fleet, PublicProgress, PublicSummary, Published, RankedAccount, RankedTeam, ResultLink,
+};
+use assay_ledger::{Ledger, Members, Phase, Publication};
 use assay_protocol::Project;
 use itertools::Itertools;
 
@@ -26,12 +28,15 @@ const RELEASE_FILES: [(&str, &str); 7] = [
 
 /// Sums up the grid for the public. It visits every account and job, so keep the result for a while.
 pub fn summary(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicSummary {
+    let Published { studies, results } = published(ledger);
     PublicSummary {
         project: ledger.project().clone(),
         progress: progress(ledger, ranking, fleet),
         leaderboard: leaderboard(ledger.members(), ranking),
         teams: teams(ledger.members()),
-        results: results(ledger),
+        published_total: (studies.len() + results.len()) as u64,
+        studies: studies.into_iter().take(RESULTS_SHOWN_MAX).collect(),
+        results: results.into_iter().take(RESULTS_SHOWN_MAX).collect(),
         downloads: downloads(ledger.project()),
     }
 }
@@ -92,13 +97,17 @@ fn teams(members: &Members) -> Vec<RankedTeam> {
     .collect()
 }
 
-fn results(ledger: &Ledger) -> Vec<ResultLink> {
-    let published = ledger.jobs().filter_map(|job| Some((job, ledger.own_page(job.id)?)));
-    let newest =
-        published.k_smallest_relaxed_by_key(RESULTS_SHOWN_MAX, |(job, page)| Reverse((page.at, job.number)));
-    newest
-        .map(|(job, page)| ResultLink { id: job.id, title: page.title.clone(), published_at: page.at })
-        .collect()
+/// Every published study and result. Only operators can add to them. It visits every job.
+pub fn published(ledger: &Ledger) -> Published {
+    let link = |id, page: &Publication| ResultLink { id, title: page.title.clone(), published_at: page.at };
+    let studies =
+        ledger.published_studies().sorted_by_key(|(study, it)| Reverse((it.page.at, study.created)));
+    let jobs = ledger.jobs().filter_map(|job| Some((job, ledger.own_page(job.id)?)));
+    let jobs = jobs.sorted_by_key(|(job, page)| Reverse((page.at, job.number)));
+    Published {
+        studies: studies.map(|(study, it)| link(study.id, &it.page)).collect(),
+        results: jobs.map(|(job, page)| link(job.id, page)).collect(),
+    }
 }
 
 fn downloads(project: &Project) -> Vec<Download> {

@@ -1,6 +1,7 @@
 // Draws what /v1/public says, and keeps it fresh.
 
-import { byId, call, count, date, element, figure, isolated, note, paragraph, plural, show } from "./common.js";
+import { byId, call, count, element, figure, isolated, note, paragraph, plural, show } from "./common.js";
+import { linkRow, links } from "./published.js";
 import { refreshRequest, setSignUpOpen } from "./sign-up.js";
 
 const REFRESH_MS = 30_000;
@@ -59,12 +60,11 @@ function drawLeaderboard(id, title, rows, whenEmpty, describe) {
   );
 }
 
-function drawResults(results) {
-  const row = ({ id, title, published_at }) =>
-    element("tr", {}, element("td", { className: "text" }, element("a", { href: `/results/${id}` }, isolated(title))),
-      element("td", { className: "note" }, date(published_at)));
-  byId("results").hidden = results.length === 0;
-  show("result-rows", results.map(row));
+function drawResults(summary) {
+  const shown = links(summary);
+  byId("results").hidden = shown.length === 0;
+  show("result-rows", shown.map(linkRow));
+  show("more-results", shown.length < summary.published_total && element("a", { href: "/results" }, `See all ${count(summary.published_total)}`));
 }
 
 function drawDownloads(downloads) {
@@ -91,7 +91,7 @@ function draw() {
   drawLeaderboard("teams", "Teams", summary.teams, "No team has credit yet. Name one when you join.",
     ({ name, members }) => [name, `${count(members)} ${plural(members, "member", "members")}`]);
   show("known-teams", summary.teams.map(({ name }) => element("option", { value: name })));
-  drawResults(summary.results);
+  drawResults(summary);
   drawDownloads(summary.downloads);
 }
 

@@ -1,14 +1,13 @@
 // Draws the published result whose id is in the page's address.
 
 import { byId, call, count, date, element, figure, isolated, note, paragraph, plural, show } from "./common.js";
+import { code, drawTitle, fact, idInAddress, load, row } from "./published.js";
 import { offerSearch } from "./search.js";
 import { plot } from "./spectrum.js";
 
-const RETRY_MS = 5_000;
 const FILES_SHOWN = 10;
 
-history.replaceState(null, "", location.pathname.replace(/\/$/, "") + location.hash);
-const id = encodeURIComponent(location.pathname.split("/").pop());
+const id = idInAddress();
 const api = `/v1/public/results/${id}`;
 const fileUrl = (path) => `${api}/file?${new URLSearchParams({ path })}`;
 
@@ -17,18 +16,12 @@ function size(bytes) {
   return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["bytes", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-const code = (text) => element("code", {}, text);
-const row = (what, amount) => element("tr", {}, element("td", { className: "text" }, ...what), element("td", {}, amount));
-
 /** A table of the first few of `total` things, which says how many it leaves out. */
 function showList(id, rows, total, rest) {
   show(id, element("table", {}, element("tbody", {}, rows)), rows.length < total && note(`And ${count(total - rows.length)} more${rest}.`));
 }
 
-function drawHeading({ title, description, published_at, bytes }) {
-  document.title = title;
-  show("title", isolated(title));
-  show("description", description.split(/\n\s*\n/).filter(Boolean).map((text) => paragraph(text)));
+function drawHeading({ published_at, bytes }) {
   show(
     "actions",
     element("a", { className: "button", href: `${api}/result.tar` }, `Download all (${size(bytes)})`),
@@ -49,7 +42,6 @@ function drawFigures({ contributors_total, stages, inputs_total, files_total }) 
 }
 
 function drawReceipt({ title, published_at, root, grid_key, program, params, stages, risk, ancestors, ancestors_total }) {
-  const fact = (term, ...value) => [element("dt", {}, term), element("dd", {}, ...value)];
   const settings = Object.entries(params).map(([name, value]) => `, ${name} = ${value}`).join("");
   const chance = risk.collusion >= 1 ? "Unbounded" : `At most ${risk.collusion.toExponential(1)}`;
   const earlier = ancestors.map(({ job, root }) => paragraph(`Job ${job}, with root `, code(root ?? "unknown")));
@@ -93,16 +85,4 @@ async function drawSpectrum({ program, params }) {
   }
 }
 
-async function load() {
-  const result = await call(api).catch((error) => {
-    const isGone = error.kind === "not-found";
-    show("title", isGone ? "There is no such result" : "The grid is not answering just now");
-    show("description", paragraph(isGone ? "It may have been withdrawn." : "This page will keep trying."));
-    if (!isGone) setTimeout(load, RETRY_MS);
-  });
-  if (!result) return;
-  byId("result").hidden = false;
-  for (const draw of [drawHeading, drawFigures, drawReceipt, drawLists, drawSearch, drawSpectrum]) draw(result);
-}
-
-load();
+load("result", () => call(api), drawTitle, drawHeading, drawFigures, drawReceipt, drawLists, drawSearch, drawSpectrum);

@@ -5,51 +5,65 @@ import { byId, call, count, element, isolated, note, show } from "./common.js";
 const REQUEST_BYTES_MAX = 60_000;
 const RETRY_MS = 2_000;
 
-const alert = (text) => element("p", { className: "alert" }, text);
-const row = (tag, name, ...numbers) =>
+export const alert = (text) => element("p", { className: "alert" }, text);
+export const cells = (tag, name, ...numbers) =>
   element("tr", {}, element(tag, { className: "text" }, name), numbers.map((number) => element(tag, {}, number)));
+export const figures = ({ kmers, solid, median_count }) =>
+  kmers ? [`${count(solid)} (${Math.floor((100 * solid) / kmers)}%)`, count(median_count)] : ["–", "–"];
 
-function draw(text, found, { params, grid_key }) {
-  const figures = ({ kmers, solid, median_count }) => (kmers ? [`${count(solid)} (${Math.floor((100 * solid) / kmers)}%)`, count(median_count)] : ["–", "–"]);
-  const rows = found.map((it) => row("td", isolated(it.name), count(it.kmers), ...figures(it)));
-  const head = row("th", "Sequence", "K\u2011mers", "Solid", "Median count");
-  show(
-    "found",
-    element("table", {}, element("thead", {}, head), element("tbody", {}, rows)),
-    found.length === 1 && found[0].name === "sequence" && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
-    found.some(({ kmers }) => kmers === 0) && alert(`A sequence cannot be looked up unless ${params.k} letters in a row are all A, C, G or T.`),
-    note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the receipt:`),
-    element("code", {}, `assay result query ${location.origin}${location.pathname} --fasta FILE --grid-key ${grid_key}`),
-  );
+/** What to say below the figures that were `found` for `text`. */
+export const remarks = (text, found, { params, address, grid_key }) => [
+  found.length === 1 && found[0].name === "sequence" && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
+  found.some(({ kmers }) => kmers === 0) && alert(`A sequence cannot be looked up unless ${params.k} letters in a row are all A, C, G or T.`),
+  note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the grid's signature:`),
+  element("code", {}, `assay result query ${address} --fasta FILE --grid-key ${grid_key}`),
+];
+
+export async function ask(path, question) {
+  if (new Blob([JSON.stringify(question)]).size > REQUEST_BYTES_MAX) throw new Error("that is too much to search for here; `assay result query` takes any amount");
+  return call(path, question).catch((error) => {
+    throw error.kind ? error : new Error("the grid is not answering just now");
+  });
 }
 
-async function search(api, text) {
-  if (new Blob([JSON.stringify({ text })]).size > REQUEST_BYTES_MAX) throw new Error("that is too much to search for here; `assay result query` takes any amount");
-  show("found", note("Searching…"));
-  for (;;) {
-    try {
-      return await call(`${api}/search`, { text });
-    } catch (error) {
-      if (!error.message.startsWith("the result is being indexed")) throw error.kind ? error : new Error("the grid is not answering just now");
-    }
-    show("found", note("The grid is indexing this result. Later searches will be quicker."));
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-  }
+export const isIndexing = (message) => message?.startsWith("the result is being indexed");
+
+export function awaitIndex(what) {
+  show("found", note(`The grid is indexing ${what}. Later searches will be quicker.`));
+  return new Promise((resolve) => setTimeout(resolve, RETRY_MS));
 }
 
-export function offerSearch(api, result) {
+/** Shows the form. `search` gets its text, and draws the answer. */
+export function onSearch(search) {
   const form = byId("search").querySelector("form");
   const button = form.querySelector("button");
   byId("search").hidden = false;
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     button.disabled = true;
-    try {
-      const text = form.elements.text.value;
-      draw(text, await search(api, text), result);
-    } catch (error) {
-      show("found", alert(`Sorry, ${error.message}.`));
-    }
+    show("found", note("Searching…"));
+    await search(form.elements.text.value).catch((error) => show("found", alert(`Sorry, ${error.message}.`)));
     button.disabled = false;
+  });
+}
+
+async function searchOne(api, text) {
+  for (;;) {
+    try {
+      return await ask(`${api}/search`, { text });
+    } catch (error) {
+      if (!isIndexing(error.message)) throw error;
+    }
+    await awaitIndex("this result");
+  }
+}
+
+export function offerSearch(api, result) {
+  onSearch(async (text) => {
+    const found = await searchOne(api, text);
+    const rows = found.map((it) => cells("td", isolated(it.name), count(it.kmers), ...figures(it)));
+    const head = cells("th", "Sequence", "K\u2011mers", "Solid", "Median count");
+    const table = element("table", {}, element("thead", {}, head), element("tbody", {}, rows));
+    show("found", table, remarks(text, found, { ...result, address: location.origin + location.pathname }));
   });
 }

@@ -49,9 +49,11 @@ pub use packing::{PackedFor, Packing, WrongPacking};
 pub use params::{AdapterRule, BadParams, Params, TailRule, Trimming};
 pub use reference::{Resources, reference, reference_with_inputs};
 pub use result::query::{
-    Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, SpanPlace, query,
+    Coverage, CoverageTable, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, SpanPlace, query,
 };
-pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_of, unchecked_root_of};
+pub use result::{
+    Export, Machine, Matrix, MatrixFormat, Merge, MergeRule, export, root_of, unchecked_root_of,
+};
 
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";

@@ -11,7 +11,7 @@ use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Extra, Pipeline, ProofMethod, TaskId};
 use assay_program::{CutOptions, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
 use assay_tidewater::{
-    Export, Machine, Merge, MergeRule, Params, export, export_matrix,
+    Export, Machine, Matrix, Merge, MergeRule, Params, export,
     lab::{self, Shape},
     plan::{self, FleetSize, Overrides},
     query, root_of,
@@ -185,7 +185,7 @@ pub const RESULT: FuzzTarget = FuzzTarget {
         for what in [Export::Kmers, Export::Graph, Export::Gfa, Export::Unitigs] {
             let _ = export(what, folder.path(), &Machine::default(), &mut io::sink());
         }
-        let _ = export_matrix(&[folder.path(); 2], &Machine::default(), &mut io::sink());
+        let _ = Matrix::default().write(&[folder.path(); 2], &Machine::default(), &mut io::sink());
         let _ = Merge::new(MergeRule::Intersect, &[folder.path(); 2], 1)
             .and_then(|merge| merge.write(&Machine::default(), TempFolder::new().path()));
         let _ = query(folder.path(), &[&"GATTACAGGCCATGACGTTCATTGACCGTAA"[..job.k]]);

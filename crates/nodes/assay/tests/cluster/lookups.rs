@@ -138,6 +138,9 @@ fn the_page_takes_a_list_of_kmers_as_query_does_and_says_when_it_joins_lines() {
     let solid = Vec::from_iter(study.truth().into_iter().filter(|&(_, count)| count > 0).step_by(40).take(3));
     let list = String::from_iter(solid.iter().map(|(kmer, _)| format!("{kmer}\n")));
     let fastq = format!("@read\n{}\n+\n{}\n", solid[0].0, "5".repeat(31));
+    let labelled = format!("geneA {}\ngeneB {}", solid[0].0, solid[1].0);
+    let table = format!("name,kmer\r\n{}", labelled.replace(' ', ","));
+    let by_label = json!([["geneA", solid[0].1], ["geneB", solid[1].1]]);
     let script = format!(
         "const form = await until(() => document.querySelector('#search:not([hidden]) form')), shown = [];
         for (const text of {}) {{
@@ -149,11 +152,11 @@ fn the_page_takes_a_list_of_kmers_as_query_does_and_says_when_it_joins_lines() {
             shown.push(isJoined ? 'joined' : rows.map(({{ cells }}) => [cells[0].textContent, Number(cells[3].textContent)]));
         }}
         return shown;",
-        json!([list, fastq, format!("{}\n{}", &study.gene[..60], &study.gene[60..120])])
+        json!([list, fastq, format!("{}\n{}", &study.gene[..60], &study.gene[60..120]), labelled, table])
     );
     assert_eq!(
         browser(&format!("{}/", study.page), &script),
-        json!([solid, [["read", solid[0].1]], "joined"])
+        json!([solid, [["read", solid[0].1]], "joined", by_label, by_label])
     );
 }
 
@@ -215,6 +218,12 @@ fn look_ups_that_cannot_be_answered_or_trusted_are_refused() {
 
     let words = study.cluster.submit(Words::new().args("--wait")).unwrap();
     let page = run(&study.cluster, &format!("job publish {words}")).trim().to_string();
+    let program = "return until(() => document.querySelectorAll('#receipt dd')[1]?.textContent);";
+    assert_eq!(
+        browser(&page, program),
+        "The submitter's own pipeline",
+        "an attachment's number is no setting"
+    );
     for result in [&format!("job:{words}"), &page] {
         assert!(refusal(result, &[]).contains("a user's pipeline"));
     }

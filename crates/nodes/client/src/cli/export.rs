@@ -7,27 +7,59 @@ use std::{
 };
 
 use anyhow::ensure;
-use assay_tidewater::{Export as Text, Machine, Params};
+use assay_tidewater::{Export as Text, Machine, Matrix, MatrixFormat, Params};
 
 use super::{
-    UsageError, connect::GridKeyArgs, graphs::open_each, machine::MachineArgs, output::unless_reader_left,
+    UsageError,
+    connect::GridKeyArgs,
+    graphs::{as_cell, open_each, open_sample, warn_of_lacking},
+    machine::MachineArgs,
+    output::unless_reader_left,
 };
-use crate::origin::min_qualities_of;
+use crate::{
+    origin::min_qualities_of,
+    result_folder::on_every_core,
+    study_folder::{is_study, read_study},
+};
 
 #[derive(clap::Args)]
 pub struct Export {
     /// What to print
     format: Format,
-    /// The folder that `assay job fetch` or `assay result merge` wrote. A matrix takes several
+    /// The folder that `assay job fetch` or `assay result merge` wrote. A matrix takes several, or one that `assay study fetch` wrote
     #[arg(required = true, value_name = "DIR")]
     dirs: Vec<PathBuf>,
-    /// Make a matrix of results that differ in --min-count or --min-quality, so that a 0 means something else in each column
-    #[arg(long)]
-    allow_mixed: bool,
     #[command(flatten)]
     machine: MachineArgs,
     #[command(flatten)]
     pin: GridKeyArgs,
+    #[command(flatten)]
+    matrix: MatrixArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "For a matrix")]
+struct MatrixArgs {
+    /// Leave out each k-mer that is solid in fewer results than this
+    #[arg(long, value_name = "N")]
+    min_samples: Option<usize>,
+    /// How to write it [default: tsv]
+    #[arg(long = "format", value_name = "FORMAT")]
+    layout: Option<Layout>,
+    /// Name the columns after the folders. A study's matrix always names its samples
+    #[arg(long)]
+    header: bool,
+    /// Take results that differ in --min-count or --min-quality, so that a 0 means something else in each column
+    #[arg(long)]
+    allow_mixed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Layout {
+    /// A line for each k-mer, with tabs
+    Tsv,
+    /// Matrix Market, which leaves out the zeros. Its comments name the columns and the rows
+    Mtx,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -44,6 +76,12 @@ enum Format {
     Matrix,
 }
 
+/// The results to print, whose files have been checked, and their names if those are printed too.
+struct Columns {
+    dirs: Vec<PathBuf>,
+    names: Option<Vec<String>>,
+}
+
 impl Export {
     pub(super) fn run(self) -> anyhow::Result<()> {
         if self.format != Format::Matrix && self.dirs.len() > 1 {
@@ -52,19 +90,44 @@ impl Export {
             )
             .into());
         }
+        if self.format != Format::Matrix
+            && self.matrix.min_samples.is_some() | self.matrix.layout.is_some() | self.matrix.header
+        {
+            return Err(UsageError("only `matrix` takes --min-samples, --format and --header".into()).into());
+        }
         self.machine.run(|machine| {
-            let checkers = open_each(&self.dirs, &self.pin)?;
-            if self.dirs.len() > 1 && !self.allow_mixed {
-                self.check_counted_alike()?;
-            }
-            checkers.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
+            let columns = match &self.dirs[..] {
+                [dir] if self.format == Format::Matrix && is_study(dir) => self.check_study(dir)?,
+                _ => self.check_results()?,
+            };
             // A bar would be drawn into the text.
             let quiet = Machine { progress: &|_, _| (), ..machine.clone() };
-            match self.print(if io::stdout().is_terminal() { &quiet } else { machine }) {
+            match self.print(&columns, if io::stdout().is_terminal() { &quiet } else { machine }) {
                 Err(assay_tidewater::Error::Output(error)) => unless_reader_left(Err(error)),
                 printed => Ok(printed?),
             }
         })
+    }
+
+    fn check_results(&self) -> anyhow::Result<Columns> {
+        let checkers = open_each(&self.dirs, &self.pin)?;
+        if self.dirs.len() > 1 && !self.matrix.allow_mixed {
+            self.check_counted_alike()?;
+        }
+        checkers.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
+        let names = self.dirs.iter().map(|dir| as_cell(&dir.to_string_lossy())).collect();
+        let has_names = self.matrix.header || self.matrix.layout == Some(Layout::Mtx);
+        Ok(Columns { dirs: self.dirs.clone(), names: has_names.then_some(names) })
+    }
+
+    /// A study's samples are all counted alike.
+    fn check_study(&self, dir: &Path) -> anyhow::Result<Columns> {
+        let pinned = self.pin.grid_key()?;
+        let study = read_study(dir, pinned)?.manifest;
+        warn_of_lacking(&study)?;
+        on_every_core(&study.samples, |sample| open_sample(dir, sample, pinned)?.check_all_of("graph"))?;
+        let (dirs, names) = study.samples.iter().map(|it| (dir.join(it.folder()), as_cell(&it.name))).unzip();
+        Ok(Columns { dirs, names: Some(names) })
     }
 
     fn check_counted_alike(&self) -> anyhow::Result<()> {
@@ -90,15 +153,26 @@ impl Export {
         })
     }
 
-    fn print(&self, machine: &Machine) -> Result<(), assay_tidewater::Error> {
+    fn print(
+        &self,
+        Columns { dirs, names }: &Columns,
+        machine: &Machine,
+    ) -> Result<(), assay_tidewater::Error> {
         let stdout = &mut io::stdout().lock();
         let text = match self.format {
             Format::Graph => Text::Graph,
             Format::Kmers => Text::Kmers,
             Format::Gfa => Text::Gfa,
             Format::Unitigs => Text::Unitigs,
-            Format::Matrix => return assay_tidewater::export_matrix(&self.dirs, machine, stdout),
+            Format::Matrix => {
+                let format = match self.matrix.layout {
+                    None | Some(Layout::Tsv) => MatrixFormat::Tsv,
+                    Some(Layout::Mtx) => MatrixFormat::MatrixMarket,
+                };
+                let min_samples = self.matrix.min_samples.unwrap_or(1);
+                return Matrix { format, names: names.as_deref(), min_samples }.write(dirs, machine, stdout);
+            }
         };
-        assay_tidewater::export(text, &self.dirs[0], machine, stdout)
+        assay_tidewater::export(text, &dirs[0], machine, stdout)
     }
 }

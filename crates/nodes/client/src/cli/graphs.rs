@@ -6,13 +6,20 @@ use std::{
 };
 
 use anyhow::ensure;
+use assay_api::{SAMPLES_FOLDER, StudyManifest, StudySample};
+use assay_commitment::NodeId;
 
-use super::connect::GridKeyArgs;
-use crate::verify::KmerResultChecker;
+use super::{connect::GridKeyArgs, output::count};
+use crate::{study_folder::is_study, verify::KmerResultChecker};
 
-pub(super) fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker> {
+pub(super) fn open_graph(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<KmerResultChecker> {
+    ensure!(
+        !is_study(dir),
+        "{0} is a study, and not one result. Its samples are in {0}/{SAMPLES_FOLDER}",
+        dir.display()
+    );
     ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
-    let checker = KmerResultChecker::open(dir, pin.grid_key()?)?;
+    let checker = KmerResultChecker::open(dir, pinned)?;
     ensure!(
         dir.join("summary.json").exists() && dir.join("graph").exists(),
         "{} lacks summary.json or graph/. This needs a whole k-mer result: fetch one without --only, into a new folder",
@@ -24,11 +31,47 @@ pub(super) fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerRe
 
 /// Refuses a folder that is named twice, by whatever path.
 pub(super) fn open_each(dirs: &[PathBuf], pin: &GridKeyArgs) -> anyhow::Result<Vec<KmerResultChecker>> {
+    let pinned = pin.grid_key()?;
     let mut seen = BTreeSet::new();
     let mut checkers = Vec::new();
     for dir in dirs {
-        checkers.push(open_graph(dir, pin)?);
+        checkers.push(open_graph(dir, pinned)?);
         ensure!(seen.insert(dir.canonicalize()?), "{} is given twice", dir.display());
     }
     Ok(checkers)
+}
+
+/// Refuses any result but the one that the study in `dir` lists for this sample.
+pub(super) fn open_sample(
+    dir: &Path,
+    sample: &StudySample,
+    pinned: Option<NodeId>,
+) -> anyhow::Result<KmerResultChecker> {
+    let folder = dir.join(sample.folder());
+    let checker = open_graph(&folder, pinned)?;
+    ensure!(
+        checker.signed_as == Some((sample.job, sample.root)),
+        "{} is not the result that the study lists for that sample; fetch the study again, into a new folder",
+        folder.display()
+    );
+    Ok(checker)
+}
+
+/// A sample that is left out must not be taken for one that has nothing.
+pub(super) fn warn_of_lacking(study: &StudyManifest) -> anyhow::Result<()> {
+    ensure!(!study.samples.is_empty(), "no sample of this study has a result");
+    if !study.lacking.is_empty() {
+        let names = Vec::from_iter(study.lacking.iter().map(|sample| format!("{:?}", sample.name)));
+        eprintln!(
+            "warning: this leaves out {} with no result: {}",
+            count(names.len() as u64, "sample"),
+            names.join(", ")
+        );
+    }
+    Ok(())
+}
+
+/// A name that a stranger may have signed must stay in its cell, and must not be able to control a terminal.
+pub(super) fn as_cell(name: &str) -> String {
+    name.replace(char::is_control, " ")
 }

@@ -8,23 +8,34 @@ use std::{
 };
 
 use anyhow::ensure;
-use assay_tidewater::{Coverage, LocalGraph, Lookup, Params, Search};
+use assay_api::StudyManifest;
+use assay_commitment::NodeId;
+use assay_tidewater::{Coverage, CoverageTable, LocalGraph, Lookup, Params, Search};
 use indicatif::ProgressBar;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{
     connect::GridArgs,
-    graphs::open_graph,
-    output::{Printer, count, unless_reader_left},
+    graphs::{as_cell, open_graph, open_sample, warn_of_lacking},
+    output::{Printer, bar, count, unless_reader_left},
 };
-use crate::{LocalFile, remote_graph::RemoteGraph};
+use crate::{
+    LocalFile,
+    remote_graph::RemoteGraph,
+    remote_study::RemoteStudy,
+    study_folder::{is_study, read_study},
+};
+
+/// Nothing is printed until every count is proven, and this many take 2 GB.
+const STUDY_COUNTS_MAX: usize = 250_000_000;
 
 #[derive(clap::Args)]
 pub struct Query {
-    /// A result's folder, job:ID, or a published result's URL. From a grid, only what is needed is fetched, and every
-    /// count is proven against the receipt
-    #[arg(value_name = "DIR|job:ID|URL")]
+    /// The folder of a result or a study, job:ID, study:STUDY, or the URL of a published one. From a grid, only what is needed is
+    /// fetched, and every count is proven against the grid's signature. For a study, there is a header, and each line begins
+    /// with a sample's name
+    #[arg(value_name = "DIR|job:ID|study:STUDY|URL")]
     result: PathBuf,
     /// K-mers from either strand, or - to read them from the standard input, one a line. A longer sequence stands for each
     /// of its k-mers
@@ -38,6 +49,21 @@ pub struct Query {
     output: Printer,
     #[command(flatten)]
     grid: GridArgs,
+}
+
+/// What is searched.
+enum Target {
+    Job(RemoteGraph),
+    Study(RemoteStudy),
+    Folder,
+}
+
+#[derive(Serialize)]
+struct InSample<'a, T> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sample: Option<&'a str>,
+    #[serde(flatten)]
+    row: T,
 }
 
 #[derive(Serialize)]
@@ -57,51 +83,83 @@ struct SequenceRow {
 
 impl Query {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let runtime = Handle::current();
+        let (runtime, pinned) = (Handle::current(), self.grid.pin.grid_key()?);
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        block_in_place(|| match runtime.block_on(self.remote())? {
-            Some(graph) => self.search(graph.params, cores.min(graph.requests_max()), |lookup| {
-                runtime.block_on(graph.answer(lookup))
-            }),
-            None => {
-                let checker = open_graph(&self.result, &self.grid.pin)?;
-                let graph = LocalGraph::open(&self.result)?;
-                self.search(graph.params(), cores, |lookup| {
-                    Ok(graph.answer(lookup, |shard| checker.check(shard))?)
+        block_in_place(|| match runtime.block_on(self.target(pinned))? {
+            Target::Job(graph) => {
+                let answer = |lookup: &mut Lookup| runtime.block_on(graph.answer(lookup));
+                self.search(Search::new(graph.params, cores.min(graph.requests_max()), answer), None)
+            }
+            Target::Study(study) => {
+                self.search_study(&study.manifest, study.group_and_calls(), |first, lookups| {
+                    runtime.block_on(study.answer(first, lookups))
                 })
+            }
+            Target::Folder if is_study(&self.result) => {
+                let study = read_study(&self.result, pinned)?.manifest;
+                self.search_study(&study, (1, cores), |number, lookups| {
+                    let sample = &study.samples[number];
+                    let checker = open_sample(&self.result, sample, pinned)?;
+                    let graph = LocalGraph::open(&self.result.join(sample.folder()))?;
+                    Ok(graph.answer(&mut lookups[0], |shard| checker.check(shard))?)
+                })
+            }
+            Target::Folder => {
+                let checker = open_graph(&self.result, pinned)?;
+                let graph = LocalGraph::open(&self.result)?;
+                let answer = |lookup: &mut Lookup| Ok(graph.answer(lookup, |shard| checker.check(shard))?);
+                self.search(Search::new(graph.params(), cores, answer), None)
             }
         })
     }
 
-    /// `None` if the result is a folder.
-    async fn remote(&self) -> anyhow::Result<Option<RemoteGraph>> {
+    async fn target(&self, pinned: Option<NodeId>) -> anyhow::Result<Target> {
         let name = self.result.to_str().unwrap_or_default();
-        let pinned = self.grid.pin.grid_key()?;
         if let Some(job) = name.strip_prefix("job:") {
-            return RemoteGraph::of_job(&self.grid.connect()?, job, pinned).await.map(Some);
+            return RemoteGraph::of_job(&self.grid.connect()?, job, pinned).await.map(Target::Job);
+        }
+        if let Some(study) = name.strip_prefix("study:") {
+            return RemoteStudy::named(self.grid.connect()?, study, pinned).await.map(Target::Study);
         }
         if !name.starts_with("https://") && !name.starts_with("http://") {
-            return Ok(None);
+            return Ok(Target::Folder);
         }
-        let graph = RemoteGraph::published_at(name, self.grid.ca()?.as_deref(), pinned).await?;
+        let ca = self.grid.ca()?;
+        let target = match RemoteStudy::published_at(name, ca.as_deref(), pinned).await? {
+            Some(study) => Target::Study(study),
+            None => Target::Job(RemoteGraph::published_at(name, ca.as_deref(), pinned).await?),
+        };
         if pinned.is_none() {
             eprintln!(
                 "warning: no grid key is pinned, so this server could have signed any result. Pass --grid-key."
             );
         }
-        Ok(Some(graph))
+        Ok(target)
     }
 
-    fn search(
+    fn search_study(
         &self,
-        params: Params,
-        threads: usize,
-        answer: impl Fn(&mut Lookup) -> anyhow::Result<()> + Sync,
+        study: &StudyManifest,
+        (group, threads): (usize, usize),
+        answer: impl Fn(usize, &mut [Lookup]) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
-        let search = Search::new(params, threads, answer);
+        warn_of_lacking(study)?;
+        let names = Vec::from_iter(study.samples.iter().map(|sample| as_cell(&sample.name)));
+        let bar = bar(" searching {bar:32.cyan/dim} {pos}/{len} samples", names.len() as u64);
+        let answer = move |first: usize, lookups: &mut [Lookup]| {
+            answer(first, lookups).inspect(|()| bar.set_position((first + lookups.len()) as u64))
+        };
+        let params = Params::from_json(&study.params)?;
+        self.search(Search::across(params, names.len(), group, threads, answer), Some(&names))
+    }
+
+    /// `samples` names the results of a study. The search is dropped before anything is printed, which clears its bar.
+    fn search(&self, search: Search<anyhow::Error>, samples: Option<&[String]>) -> anyhow::Result<()> {
+        let k = search.params().k as usize;
         if let Some(fasta) = &self.fasta {
-            let file = LocalFile::inspect(fasta)?.counted(&ProgressBar::hidden());
-            return self.print_coverage(search.coverage(&file)?, params.k);
+            let table = search.coverage(&LocalFile::inspect(fasta)?.counted(&ProgressBar::hidden()))?;
+            drop(search);
+            return self.print_coverage(&table, k, samples);
         }
         let stdin;
         let sequences: Vec<&str> = if self.kmers == ["-"] {
@@ -112,52 +170,79 @@ impl Query {
         } else {
             self.kmers.iter().map(String::as_str).collect()
         };
+        let asked: usize = sequences.iter().map(|text| text.len().saturating_sub(k - 1)).sum();
+        ensure!(
+            samples.is_none_or(|samples| asked.saturating_mul(samples.len()) <= STUDY_COUNTS_MAX),
+            "that is over {STUDY_COUNTS_MAX} counts in all samples together. Give fewer k-mers, or --fasta, which takes any amount"
+        );
         let counts = search.counts(&sequences).inspect_err(|_| {
             if let Some(file) = self.kmers.iter().find(|name| Path::new(name).is_file()) {
                 eprintln!("To look up the sequences in a file, give it as --fasta {file}");
             }
         })?;
-        let k = params.k as usize;
+        drop(search);
         let kmers = sequences.iter().flat_map(|text| (k..=text.len()).map(|end| &text[end - k..end]));
-        let rows: Vec<_> = kmers.zip(counts).map(|(kmer, count)| KmerCount { kmer, count }).collect();
-        self.print(&rows, |out, KmerCount { kmer, count }| writeln!(out, "{kmer}\t{count}"))
-    }
-
-    fn print_coverage(&self, found: Vec<Coverage>, k: u32) -> anyhow::Result<()> {
-        let unsearched = Vec::from_iter(found.iter().filter(|it| it.kmers == 0));
-        if let Some(first) = unsearched.first() {
-            let why = format!(
-                "{} cannot be looked up, such as {:?}. A sequence needs {k} letters in a row that are A, C, G or T, which a protein or \
-                 a short primer lacks",
-                count(unsearched.len() as u64, "sequence"),
-                first.name
-            );
-            ensure!(unsearched.len() < found.len(), why);
-            eprintln!("warning: {why}");
-        }
-        let rows = Vec::from_iter(found.into_iter().map(|Coverage { name, kmers, solid, median_count }| {
-            let [solid, median_count] = [solid, median_count].map(|it| (kmers > 0).then_some(it));
-            SequenceRow { name, kmers, solid, median_count }
-        }));
-        self.print(&rows, |out, SequenceRow { name, kmers, solid, median_count }| {
-            match solid.zip(*median_count) {
-                Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),
-                None => writeln!(out, "{name}\t{kmers}\tNA\tNA"),
-            }
+        let rows = |result: usize| {
+            kmers.clone().zip(&counts[result]).map(|(kmer, &count)| KmerCount { kmer, count })
+        };
+        self.print(samples, "kmer\tcount", rows, |out, KmerCount { kmer, count }| {
+            writeln!(out, "{kmer}\t{count}")
         })
     }
 
-    /// Programs read these lines, so their tabs are not turned into aligned columns.
-    fn print<T: Serialize>(
+    fn print_coverage(
         &self,
-        rows: &[T],
-        line: impl Fn(&mut dyn Write, &T) -> io::Result<()>,
+        table: &CoverageTable,
+        k: usize,
+        samples: Option<&[String]>,
     ) -> anyhow::Result<()> {
-        if self.output.json {
-            return self.output.print(&rows, "");
+        let unsearched = Vec::from_iter(table.sequences().filter(|&(_, kmers)| kmers == 0));
+        if let Some((first, _)) = unsearched.first() {
+            let why = format!(
+                "{} cannot be looked up, such as {first:?}. A sequence needs {k} letters in a row that are A, C, G or T, which a protein or \
+                 a short primer lacks",
+                count(unsearched.len() as u64, "sequence"),
+            );
+            ensure!(unsearched.len() < table.sequences().len(), why);
+            eprintln!("warning: {why}");
         }
+        let row = |Coverage { name, kmers, solid, median_count }| {
+            let [solid, median_count] = [solid, median_count].map(|it| (kmers > 0).then_some(it));
+            SequenceRow { name, kmers, solid, median_count }
+        };
+        let (header, rows) = ("name\tkmers\tsolid\tmedian_count", |result| table.of(result).map(row));
+        self.print(samples, header, rows, |out, SequenceRow { name, kmers, solid, median_count }| match solid
+            .zip(median_count)
+        {
+            Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),
+            None => writeln!(out, "{name}\t{kmers}\tNA\tNA"),
+        })
+    }
+
+    /// Programs read these lines, so their tabs are not turned into aligned columns. Only a study's have the header.
+    fn print<T: Serialize, Rows: Iterator<Item = T>>(
+        &self,
+        samples: Option<&[String]>,
+        header: &str,
+        rows_of: impl Fn(usize) -> Rows,
+        line: impl Fn(&mut dyn Write, T) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let rows = (0..samples.map_or(1, <[String]>::len)).flat_map(|result| {
+            rows_of(result).map(move |row| InSample { sample: samples.map(|names| &*names[result]), row })
+        });
         let mut stdout = BufWriter::new(io::stdout().lock());
-        let written = rows.iter().try_for_each(|row| line(&mut stdout, row));
-        unless_reader_left(written.and_then(|()| stdout.flush()))
+        let write = || {
+            if self.output.json {
+                serde_json::Serializer::new(&mut stdout).collect_seq(rows)?;
+                return writeln!(stdout).and_then(|()| stdout.flush());
+            }
+            samples.map_or(Ok(()), |_| writeln!(stdout, "sample\t{header}"))?;
+            for InSample { sample, row } in rows {
+                sample.map_or(Ok(()), |sample| write!(stdout, "{sample}\t"))?;
+                line(&mut stdout, row)?;
+            }
+            stdout.flush()
+        };
+        unless_reader_left(write())
     }
 }

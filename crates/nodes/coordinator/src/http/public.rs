@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use assay_api::{Cause, NewAccountRequest, Problem, PublicSummary, RequestSecret, RequestStatus};
+use assay_api::{Cause, NewAccountRequest, Problem, PublicSummary, Published, RequestSecret, RequestStatus};
 use assay_commitment::Hash;
 use assay_ledger::{AccountRequest, Command, Ledger, SignUp};
 use assay_protocol::network_of;
 use assay_website::text::{check_name, check_note};
 use axum::{
     Extension, Json,
+    body::Bytes,
     extract::{ConnectInfo, State},
     http::header,
     response::IntoResponse,
@@ -30,9 +31,21 @@ pub async fn summary(
     Extension(public): Extension<PublicCache>,
 ) -> Result<impl IntoResponse, Problem> {
     let snapshot = public.snapshot(&shared).await.map_err(|why| Cause::Unavailable.because(why))?;
-    // Any site may show these figures.
-    let headers = [(header::CONTENT_TYPE, "application/json"), (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
-    Ok((headers, snapshot.json.clone()))
+    Ok(for_any_site(snapshot.json.clone()))
+}
+
+/// List every published study and result. It may be a second or two old.
+#[utoipa::path(get, path = "/v1/public/results", tag = "public", security(()), responses((status = OK, body = Published)))]
+pub async fn published(
+    State(shared): Api,
+    Extension(public): Extension<PublicCache>,
+) -> Result<impl IntoResponse, Problem> {
+    let snapshot = public.snapshot(&shared).await.map_err(|why| Cause::Unavailable.because(why))?;
+    Ok(for_any_site(snapshot.published.clone()))
+}
+
+fn for_any_site(json: Bytes) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json"), (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], json)
 }
 
 /// Ask for an account. Once this returns, the request is on a majority of the coordinators' disks.

@@ -6,13 +6,14 @@ use std::{net::SocketAddr, sync::Arc};
 
 use assay_api::{
     NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE,
-    lookup::{SequenceFound, SequenceSearch, proof_path, search_path},
+    lookup::{ProofBatch, SearchAnswer, SearchBatch, SequenceFound, SequenceSearch},
 };
 use assay_dataflow::JobId;
 use assay_ledger::{Action, Ledger, Publication};
 use assay_website::text::check_publication;
 use axum::{
     Extension, Json,
+    body::Body,
     extract::{ConnectInfo, Path, Query, State},
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
@@ -25,7 +26,7 @@ use super::{
     auth::{self, ActingOperator, Submitter},
     invalid,
     lookup::find_to_change,
-    published::{PublishedResults, Wanted, not_published},
+    published::{PublishedResults, Question, Wanted, not_published},
 };
 use crate::{
     config::WebsiteConfig,
@@ -84,7 +85,13 @@ pub async fn page(
     let (ledger, id) = published(&shared, &id).await?;
     let (job, publication) = ledger.published(id).ok_or_else(not_published)?;
     let contents = results.contents(&ledger, id, from.ip()).await?;
-    let page = assay_website::result(&contents, job, publication, ledger.members());
+    let mut page = assay_website::result(&contents, job, publication, ledger.members());
+    if let Some((study, sample)) = ledger.sample_of(id)
+        && ledger.own_page(id).is_none()
+        && ledger.published_study(study.id).is_some()
+    {
+        page.title = format!("{sample}, a sample of: {}", page.title);
+    }
     Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (header::CACHE_CONTROL, "no-store")], Json(page)))
 }
 
@@ -169,7 +176,7 @@ pub async fn proof(
     Json(buckets): Json<Vec<u32>>,
 ) -> Result<Response, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
-    Ok(attachment("proof", results.look_up(&ledger, id, proof_path(id), &buckets, from.ip()).await?))
+    Ok(attachment("proof", results.look_up(&ledger, id, Question::Proof(buckets), from.ip()).await?))
 }
 
 /// Find how much of some sequences a published k-mer result has. The answer comes with no proof.
@@ -183,8 +190,40 @@ pub async fn search(
     Json(search): Json<SequenceSearch>,
 ) -> Result<impl IntoResponse, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
-    let found = results.look_up(&ledger, id, search_path(id), &search, from.ip()).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], found))
+    Ok(found(results.look_up(&ledger, id, Question::Search(search.text), from.ip()).await?))
+}
+
+/// Get the same buckets of several published k-mer results, such as a study's samples, each with the hashes that prove them.
+#[utoipa::path(post, path = "/v1/public/proofs", tag = "public", security(()), responses((status = OK)))]
+pub async fn proofs(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Json(ProofBatch { jobs, buckets }): Json<ProofBatch>,
+) -> Result<Response, Problem> {
+    let ledger = auth::read(&shared).await?;
+    Ok(attachment(
+        "proofs",
+        results.look_up_in_batch(&ledger, &jobs, Question::Proof(buckets), from.ip()).await?,
+    ))
+}
+
+/// Find how much of some sequences each of several published k-mer results has. The answer comes with no proof.
+#[utoipa::path(post, path = "/v1/public/searches", tag = "public", security(()),
+    responses((status = OK, body = Vec<SearchAnswer>)))]
+pub async fn searches(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Json(SearchBatch { jobs, text }): Json<SearchBatch>,
+) -> Result<impl IntoResponse, Problem> {
+    let ledger = auth::read(&shared).await?;
+    Ok(found(results.look_up_in_batch(&ledger, &jobs, Question::Search(text), from.ip()).await?))
+}
+
+fn found(json: Body) -> Response {
+    ([(header::CONTENT_TYPE, "application/json"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], json)
+        .into_response()
 }
 
 /// Takes only a whole id, since a name or a prefix would let a stranger probe for other jobs. The read is linearizable, so

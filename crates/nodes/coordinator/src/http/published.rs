@@ -41,12 +41,12 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::{task::spawn_blocking, time::timeout};
 
-pub(crate) use self::download::Wanted;
 use self::{
     archive::Archive,
     queue::{OpeningQueue, Turn},
     slots::{Slot, Slots},
 };
+pub(crate) use self::{download::Wanted, lookups::Question};
 use super::{admission, jobs::signed_receipt};
 use crate::shared::Shared;
 

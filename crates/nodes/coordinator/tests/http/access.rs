@@ -15,12 +15,16 @@ async fn every_route_asks_for_the_scope_that_it_should() {
         tokens.push((scope, grid.root.create_token(scope.name(), scope).await.unwrap().token));
     }
     let (document, http) = (openapi(&grid).await, reqwest::Client::new());
-    let open = ["/healthz", "/v1/public", "/v1/public/requests", "/v1/public/requests/status"];
+    let open = ["", "/requests", "/requests/status", "/results", "/proofs", "/searches"]
+        .map(|end| format!("/v1/public{end}"));
     let of_results = ["", "/receipt.json", "/result.tar", "/file", "/receipt", "/proof", "/search"]
         .map(|end| format!("/v1/public/results/{{id}}{end}"));
     let of_studies = ["", "/study.json"].map(|end| format!("/v1/public/studies/{{id}}{end}"));
     let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| {
-        !open.contains(&path.as_str()) && !of_results.contains(path) && !of_studies.contains(path)
+        *path != "/healthz"
+            && !open.contains(path)
+            && !of_results.contains(path)
+            && !of_studies.contains(path)
     });
     let routes: Vec<_> = paths
         .flat_map(|(path, item)| item.as_object().unwrap().iter().map(move |route| (path, route)))

@@ -11,6 +11,7 @@ use assay_api::{
     Problem,
     lookup::{PROOF_BUCKETS_MAX, REQUEST_BYTES_MAX, SEARCH_LETTERS_MAX, SequenceFound, SequenceSearch},
 };
+use assay_commitment::Hash;
 use assay_program::InputFile;
 use assay_tidewater::{Coverage, Search};
 use axum::{
@@ -72,20 +73,21 @@ pub async fn search(
     Downloading { job, reader }: Downloading,
     search: Result<Json<SequenceSearch>, JsonRejection>,
 ) -> Result<Json<Vec<SequenceFound>>, Problem> {
-    let Json(SequenceSearch { text }) = search.map_err(invalid)?;
+    let Json(SequenceSearch { text, root }) = search.map_err(invalid)?;
     if text.len() > REQUEST_BYTES_MAX {
         return Err(too_much().into());
     }
     let _slot = api.downloads.queue(reader).await?;
     let index = api.notary.result_index(job).await?;
     let notary = api.notary.clone();
-    let found = api.notary.compute(job, move || find(&notary, &index, &text)).await?;
+    let root = root.unwrap_or(index.graph.root());
+    let found = api.notary.compute(job, move || find(&notary, &index, root, &text)).await?;
     let describe =
         |Coverage { name, kmers, solid, median_count }| SequenceFound { name, kmers, solid, median_count };
     Ok(Json(found.into_iter().map(describe).collect()))
 }
 
-fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Coverage>, Error> {
+fn find(notary: &Arc<Notary>, index: &ResultIndex, root: Hash, text: &str) -> Result<Vec<Coverage>, Error> {
     let pasted = Pasted::read(text, index.graph.params().k).map_err(Error::Invalid)?;
     if pasted.letters > SEARCH_LETTERS_MAX {
         return Err(too_much());
@@ -101,11 +103,11 @@ fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Cov
             let plan = index.graph.plan(lookup.unanswered(), PROOF_READ_BYTES)?;
             let mut proof = Vec::new();
             index.write_proof(notary, &plan, &mut proof)?;
-            lookup.check_proof(&proof[..], index.graph.root())?;
+            lookup.check_proof(&proof[..], root)?;
         }
         Ok(())
     });
-    search.coverage(&fasta)
+    Ok(search.coverage(&fasta)?.of(0).collect())
 }
 
 fn too_much() -> Error {

@@ -2,7 +2,7 @@
 //!
 //! A k-mer is stored in the bucket of each of its two junctions, which follow from its bases. A [`Search`] turns text into
 //! a [`Lookup`] of some buckets. That is answered by a [`LocalGraph`], or by proofs that a server writes with a
-//! [`GraphIndex`].
+//! [`GraphIndex`]. One search may cover many results, such as a study's samples. The text is then read only once.
 
 mod folder;
 mod index;
@@ -20,7 +20,7 @@ pub use self::{
     index::{GraphIndex, ShardIndex, SpanPlace},
     lookup::Lookup,
     proof::ProofPlan,
-    sequences::Coverage,
+    sequences::{Coverage, CoverageTable},
 };
 use crate::{
     Error, Params, cpu,
@@ -33,25 +33,50 @@ const LETTERS: &[u8] = b"ACGTNRYSWKMBDHV";
 /// [`Search::counts`] in the result in a folder, whose shards are not checked.
 pub fn query(result: &Path, sequences: &[impl AsRef<str>]) -> Result<Vec<u64>, Error> {
     let graph = LocalGraph::open(result)?;
-    Search::new(graph.params(), 1, |lookup| graph.answer(lookup, |_| Ok(()))).counts(sequences)
+    let search = Search::new(graph.params(), 1, |lookup| graph.answer(lookup, |_| Ok(())));
+    Ok(search.counts(sequences)?.remove(0))
 }
 
-/// Queries of one result, wherever it is.
-pub struct Search<F> {
+/// Queries of some results with the same parameters, wherever they are.
+pub struct Search<'a, E> {
     params: Params,
+    results: usize,
+    group: usize,
     threads: usize,
-    answer: F,
+    answer: Box<AnswerGroup<'a, E>>,
 }
 
-impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F> {
-    /// `answer` must leave no bucket of a look-up unanswered. It is called on this many threads at once.
-    pub fn new(params: Params, threads: usize, answer: F) -> Self {
-        Self { params, threads, answer }
+type AnswerGroup<'a, E> = dyn Fn(usize, &mut [Lookup]) -> Result<(), E> + Sync + 'a;
+
+impl<'a, E: From<Error> + Send> Search<'a, E> {
+    /// Of one result. `answer` must leave no bucket of a look-up unanswered. It is called on this many threads at once.
+    pub fn new(
+        params: Params,
+        threads: usize,
+        answer: impl Fn(&mut Lookup) -> Result<(), E> + Sync + 'a,
+    ) -> Self {
+        Self::across(params, 1, 1, threads, move |_, lookups| answer(&mut lookups[0]))
     }
 
-    /// The count of each k-mer of each sequence, from either strand. It is 0 for one that is not solid, and so for one with
-    /// an `N`, since counting skips those.
-    pub fn counts(&self, sequences: &[impl AsRef<str>]) -> Result<Vec<u64>, E> {
+    /// Of so many results. `answer` gets the number of one, and a look-up for each of up to `group` results from that one on.
+    pub fn across(
+        params: Params,
+        results: usize,
+        group: usize,
+        threads: usize,
+        answer: impl Fn(usize, &mut [Lookup]) -> Result<(), E> + Sync + 'a,
+    ) -> Self {
+        Self { params, results, group, threads, answer: Box::new(answer) }
+    }
+
+    /// What the results were counted with.
+    pub fn params(&self) -> Params {
+        self.params
+    }
+
+    /// For each result, the count of each k-mer of each sequence, from either strand. It is 0 for one that is not solid, and so
+    /// for one with an `N`, since counting skips those.
+    pub fn counts(&self, sequences: &[impl AsRef<str>]) -> Result<Vec<Vec<u64>>, E> {
         let k = self.params.k;
         let mut kmers = Vec::new();
         for text in sequences.iter().map(AsRef::as_ref) {
@@ -63,27 +88,51 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F
             let mut window = KmerWindow::new(k);
             kmers.extend(text.bytes().map(|letter| window.push(letter)).skip(k as usize - 1));
         }
-        let mut counts = self.look_up(&Vec::from_iter(kmers.iter().flatten().copied()))?.into_iter();
-        Ok(kmers.iter().map(|kmer| kmer.and_then(|_| counts.next()).unwrap_or(0)).collect())
+        self.look_up(&Vec::from_iter(kmers.iter().flatten().copied()), |_, counts| {
+            let mut counts = counts.into_iter();
+            kmers.iter().map(|kmer| kmer.and_then(|_| counts.next()).unwrap_or(0)).collect()
+        })
     }
 
-    /// Each thread takes a range of buckets, so none is read twice.
-    fn look_up(&self, kmers: &[u64]) -> Result<Vec<u64>, E> {
-        let threads = self.threads.min(kmers.len()).max(1);
-        let chunks: Vec<_> = kmers.chunks(kmers.len() / threads + 1).collect();
-        let geometry = Geometry::new(self.params.k);
-        let locate = |chunk| Ok::<_, E>(locate(chunks[chunk as usize], geometry));
-        let located = in_parallel(chunks.len() as u32, threads, locate)?;
-        let lookups = in_parallel(threads as u32, threads, |part| {
-            let buckets = share(part, threads as u32, BUCKETS);
-            let asked = located.iter().flatten().copied().zip(0..);
-            let mut lookup =
-                Lookup::new(self.params, asked.filter(|((bucket, _), _)| buckets.contains(bucket)).collect());
-            (self.answer)(&mut lookup).map(|()| lookup)
+    /// What `keep` makes of each result's number and counts.
+    ///
+    /// Threads take groups of results. If those are too few, each thread takes a range of buckets, so that none is read twice.
+    fn look_up<T: Send>(
+        &self,
+        kmers: &[u64],
+        keep: impl Fn(usize, Vec<u64>) -> T + Sync,
+    ) -> Result<Vec<T>, E> {
+        let groups = self.results.div_ceil(self.group);
+        let parts = self.divide(kmers, self.threads / groups.max(1))?;
+        let kept = in_parallel(groups as u32, self.threads.min(groups), |group| {
+            let first = group as usize * self.group;
+            let results = first..self.results.min(first + self.group);
+            let answered = in_parallel(parts.len() as u32, parts.len(), |part| {
+                let mut lookups = vec![parts[part as usize].clone(); results.len()];
+                (self.answer)(first, &mut lookups).map(|()| lookups)
+            })?;
+            let counts_in = |result: usize| {
+                let mut counts = vec![0; kmers.len()];
+                answered.iter().for_each(|lookups| lookups[result - first].fill_in(&mut counts));
+                keep(result, counts)
+            };
+            Ok::<_, E>(Vec::from_iter(results.map(counts_in)))
         })?;
-        let mut counts = vec![0; kmers.len()];
-        lookups.into_iter().for_each(|lookup| lookup.fill_in(&mut counts));
-        Ok(counts)
+        Ok(kept.into_iter().flatten().collect())
+    }
+
+    /// A look-up for each of about so many ranges of buckets.
+    fn divide(&self, kmers: &[u64], parts: usize) -> Result<Vec<Lookup>, Error> {
+        let parts = parts.min(kmers.len()).max(1);
+        let chunks: Vec<_> = kmers.chunks(kmers.len() / parts + 1).collect();
+        let (params, geometry) = (self.params, Geometry::new(self.params.k));
+        let locate = |chunk| Ok::<_, Error>(locate(chunks[chunk as usize], geometry));
+        let located = in_parallel(chunks.len() as u32, parts, locate)?;
+        in_parallel(parts as u32, parts, |part| {
+            let buckets = share(part, parts as u32, BUCKETS);
+            let asked = located.iter().flatten().copied().zip(0..);
+            Ok(Lookup::new(params, asked.filter(|((bucket, _), _)| buckets.contains(bucket)).collect()))
+        })
     }
 }
 

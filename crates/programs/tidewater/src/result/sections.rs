@@ -29,6 +29,7 @@ use crate::{
 /// A section of this size takes a few milliseconds, and makes a few megabytes of text.
 pub const SECTION_BYTES: u64 = 128 << 10;
 const READ_BYTES: usize = 64 << 10;
+const READ_BYTES_MIN: u64 = 1 << 10;
 
 /// Consecutive frames of one shard.
 #[derive(Clone)]
@@ -45,6 +46,7 @@ pub struct Extent {
 pub type Section = Vec<Extent>;
 
 /// The part of a result's graph that has not been handed out yet.
+#[derive(Clone)]
 pub struct Graph(VecDeque<Extent>);
 
 impl ResultFolder {
@@ -70,7 +72,7 @@ impl ResultFolder {
 
 impl Graph {
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum()
+        self.0.iter().map(Extent::bytes).sum()
     }
 
     pub fn sections(mut self) -> impl ExactSizeIterator<Item = Result<Section, Error>> {
@@ -108,8 +110,12 @@ fn ranges(count: u64) -> impl ExactSizeIterator<Item = Range<u32>> {
 pub type Frames = io::Chain<Cursor<Vec<u8>>, BufReader<FileRange>>;
 
 impl Extent {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
     pub fn frames(&self) -> Result<Frames, Fault> {
-        let mut rest = self.reader();
+        let mut rest = self.reader(self.bytes());
         let mut first_gap = Vec::new();
         if !self.bytes.is_empty() {
             let skipped = self.buckets.start - self.previous_bucket;
@@ -118,14 +124,16 @@ impl Extent {
         Ok(Cursor::new(first_gap).chain(rest))
     }
 
-    fn reader(&self) -> BufReader<FileRange> {
-        let capacity = (self.bytes.end - self.bytes.start).min(READ_BYTES as u64) as usize;
+    fn reader(&self, expected_bytes: u64) -> BufReader<FileRange> {
+        let capacity = expected_bytes.min(READ_BYTES as u64) as usize;
         BufReader::with_capacity(capacity, FileRange { path: self.path.clone(), bytes: self.bytes.clone() })
     }
 
     fn take_before(&mut self, end: u32) -> Result<Self, Fault> {
         let mut taken = self.clone();
-        let mut file = self.reader();
+        // Among thousands of results, a section has little of each.
+        let share = f64::from(end - self.buckets.start) / self.buckets.len() as f64;
+        let mut file = self.reader((1.5 * share * self.bytes() as f64) as u64 + READ_BYTES_MIN);
         while !self.bytes.is_empty() {
             let gap = get_varint(&mut file)?;
             require(gap > 0, "bytes follow the last frame")?;

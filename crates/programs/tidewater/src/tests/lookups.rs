@@ -31,7 +31,7 @@ type Parts = Vec<(u32, Vec<u8>)>;
 
 static GENOME: LazyLock<String> = LazyLock::new(|| random_bases(3000, 1));
 
-fn random_bases(length: usize, seed: u64) -> String {
+pub(super) fn random_bases(length: usize, seed: u64) -> String {
     let mut random = Random(seed);
     (0..length).map(|_| ['A', 'C', 'G', 'T'][random.below(4) as usize]).collect()
 }
@@ -67,7 +67,7 @@ impl Served {
             }
             Ok(())
         };
-        Search::new(self.job.job.params, 2, answer).counts(&[sequence])
+        Search::new(self.job.job.params, 2, answer).counts(&[sequence]).map(|counts| counts.concat())
     }
 
     /// Whether the parts hash to the root, which is all that a careless client would check.
@@ -210,5 +210,30 @@ fn each_sequence_of_a_file_gets_its_own_figures_across_batches() {
         solid,
         median_count,
     };
-    assert_eq!(found.unwrap(), expected.map(row));
+    assert_eq!(Vec::from_iter(found.unwrap().of(0)), expected.map(row));
+}
+
+#[test]
+fn a_search_of_many_results_finds_what_a_search_of_each_does() {
+    let reads = |number: usize| vec![GENOME[300 * number..][..1000].to_owned(); number + 1];
+    let results = Vec::from_iter((0..7).map(|number| Served::new(&reads(number), 31, 2).job.fetch()));
+    let graphs = Vec::from_iter(results.iter().map(|result| LocalGraph::open(result.path()).unwrap()));
+    let text = format!(">a\n{}\n>none\n>b\n{}\n", &GENOME[..1700], mirror(&GENOME[1500..]));
+    let answer = |first: usize, lookups: &mut [Lookup]| {
+        lookups
+            .iter_mut()
+            .zip(&graphs[first..])
+            .try_for_each(|(lookup, graph)| graph.answer(lookup, |_| Ok(())))
+    };
+    for (group, threads) in [(1, 3), (3, 1), (4, 5)] {
+        let all = Search::across(graphs[0].params(), 7, group, threads, answer);
+        let (table, counts) =
+            (all.coverage(&file(text.as_bytes())).unwrap(), all.counts(&[&*GENOME]).unwrap());
+        for (number, graph) in graphs.iter().enumerate() {
+            let one = Search::new(graph.params(), 1, |lookup| graph.answer(lookup, |_| Ok(())));
+            assert!(table.of(number).eq(one.coverage(&file(text.as_bytes())).unwrap().of(0)));
+            assert_eq!(counts[number][300 * number..][..970], [number as u64 + 1; 970]);
+            assert_eq!(counts[number].iter().filter(|&&count| count > 0).count(), 970);
+        }
+    }
 }

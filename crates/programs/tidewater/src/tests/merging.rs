@@ -3,11 +3,12 @@
 use proptest::prelude::*;
 
 use super::{
+    lookups::random_bases,
     other_tools::run,
     plans::{awkward_reads, reads_of_one_bucket},
     *,
 };
-use crate::{Error, Merge, MergeRule, export_matrix, root_of, unchecked_root_of};
+use crate::{Error, Matrix, MatrixFormat, Merge, MergeRule, root_of, unchecked_root_of};
 
 fn counted(sequences: &[String], k: u32, min_count: u64, shards: u32) -> TempDir {
     TestJob::plan(&fasta(sequences), Params::new(k, min_count).unwrap(), [1, 1, shards], 50_000)
@@ -38,7 +39,7 @@ fn table_of(results: &[TempDir]) -> BTreeMap<String, Vec<u64>> {
 fn assert_rules_hold(results: &[TempDir], min_count: u64) {
     let table = table_of(results);
     let mut matrix = Vec::new();
-    export_matrix(results, &Machine::default(), &mut matrix).unwrap();
+    Matrix::default().write(results, &Machine::default(), &mut matrix).unwrap();
     let row = |(kmer, counts): (&String, &Vec<u64>)| {
         counts.iter().fold(kmer.clone(), |row, it| format!("{row}\t{it}"))
     };
@@ -149,9 +150,66 @@ fn results_too_many_for_the_memory_are_refused_with_the_size_that_would_do() {
     let within = |memory_bytes| {
         let machine =
             Machine { resources: crate::Resources { threads: 2, memory_bytes }, ..Machine::default() };
-        export_matrix(&[&result; 1100], &machine, &mut std::io::sink())
+        Merge::new(MergeRule::Sum, &[&result; 1100], 1)?.write(&machine, tempfile::tempdir().unwrap().path())
     };
     let Err(Error::TooLittleMemory(bytes)) = within(Machine::MEMORY_BYTES_MIN) else { panic!("they fitted") };
     assert!(within(bytes - 1).is_err());
     within(bytes).unwrap();
+}
+
+fn matrix_of(matrix: Matrix, results: &[&TempDir], threads: usize, memory_bytes: u64) -> String {
+    let machine = Machine { resources: crate::Resources { threads, memory_bytes }, ..Machine::default() };
+    let mut text = Vec::new();
+    matrix.write(results, &machine, &mut text).unwrap();
+    String::from_utf8(text).unwrap()
+}
+
+#[test]
+fn a_matrix_market_file_has_the_tables_rows_and_both_leave_out_rare_kmers() {
+    let genome = random_bases(400_000, 5);
+    let results = [0..250_000, 100_000..400_000, 0..0, 200_000..300_000]
+        .map(|range| counted(&[genome[range].into(), "ACGT".into()], 25, 1, 3));
+    let names = ["a", "b b", "empty", "d"].map(String::from);
+    let table = table_of(&results);
+    for min_samples in [1, 3, 5] {
+        let text = |format, threads| {
+            matrix_of(
+                Matrix { format, names: Some(&names), min_samples },
+                &results.each_ref(),
+                threads,
+                1 << 30,
+            )
+        };
+        let (tsv, sparse) = (text(MatrixFormat::Tsv, 1), text(MatrixFormat::MatrixMarket, 3));
+        let mut rows = Vec::from_iter(
+            sparse.lines().filter_map(|line| Some((line.strip_prefix("%row ")?.to_owned(), vec![0; 4]))),
+        );
+        let numbers = |line: &str| Vec::from_iter(line.split(' ').map(|it| it.parse::<usize>().unwrap()));
+        let lines = Vec::from_iter(sparse.lines().filter(|line| !line.starts_with('%')).map(numbers));
+        assert_eq!(lines[0], [rows.len(), 4, lines.len() - 1]);
+        lines[1..].iter().for_each(|entry| rows[entry[0] - 1].1[entry[1] - 1] = entry[2] as u64);
+        assert!(sparse.lines().filter_map(|line| line.strip_prefix("%column ")).eq(&names));
+
+        let line =
+            |(kmer, n): &(String, Vec<u64>)| format!("{kmer}\t{}\t{}\t{}\t{}\n", n[0], n[1], n[2], n[3]);
+        assert!(tsv == format!("kmer\ta\tb b\tempty\td\n{}", String::from_iter(rows.iter().map(line))));
+        let is_common =
+            |(_, counts): &(_, Vec<u64>)| counts.iter().filter(|&&it| it > 0).count() >= min_samples;
+        rows.sort();
+        assert!(rows.into_iter().eq(table.clone().into_iter().filter(is_common)));
+    }
+}
+
+/// The counts of the one bucket take more than the memory, and no section is less than a bucket.
+#[test]
+fn a_matrix_of_thousands_of_results_needs_only_the_least_memory() {
+    let result = counted(&reads_of_one_bucket(100), 31, 1, 1);
+    let wide = matrix_of(Matrix::default(), &[&result; 3000], 2, Machine::MEMORY_BYTES_MIN);
+    let narrow = matrix_of(Matrix::default(), &[&result], 1, 1 << 30);
+    assert!(3000 * 16 * narrow.lines().count() as u64 > Machine::MEMORY_BYTES_MIN);
+    assert!(wide.lines().eq(narrow.lines().map(|line| format!(
+        "{}{}",
+        &line[..31],
+        line[31..].repeat(3000)
+    ))));
 }

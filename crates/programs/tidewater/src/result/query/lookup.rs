@@ -1,6 +1,6 @@
 //! The k-mers of one query, by bucket, and their counts as far as they are known.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use assay_program::Fault;
 
@@ -17,14 +17,17 @@ use crate::{
 const GATHERED_BYTES_MAX: usize = 1 << 20;
 
 /// Some k-mers to be looked up. Their buckets are answered in order, from a folder or from proofs.
+///
+/// A clone asks the same of another result, and shares all but the answers.
+#[derive(Clone)]
 pub struct Lookup {
     params: Params,
     /// Each with its bucket, on its canonical strand. They are sorted and distinct.
-    kmers: Vec<(u32, u64)>,
+    kmers: Arc<Vec<(u32, u64)>>,
     /// Each position in the query, and where in `kmers` its k-mer is.
-    places: Vec<(usize, usize)>,
+    places: Arc<Vec<(usize, usize)>>,
     /// The buckets of `kmers`.
-    buckets: Vec<u32>,
+    buckets: Arc<Vec<u32>>,
     answered_buckets: usize,
     /// Of the k-mers in the buckets that have been answered.
     counts: Vec<u64>,
@@ -44,6 +47,7 @@ impl Lookup {
         }
         let mut buckets: Vec<_> = kmers.iter().map(|&(bucket, _)| bucket).collect();
         buckets.dedup();
+        let (kmers, places, buckets) = (kmers.into(), places.into(), buckets.into());
         Self { params, kmers, places, buckets, answered_buckets: 0, counts: Vec::new() }
     }
 
@@ -73,9 +77,9 @@ impl Lookup {
     }
 
     /// Writes each k-mer's count at its position in the query.
-    pub(super) fn fill_in(self, counts: &mut [u64]) {
+    pub(super) fn fill_in(&self, counts: &mut [u64]) {
         assert!(self.unanswered().is_empty(), "a bucket that was not read must not pass for an empty one");
-        for (position, place) in self.places {
+        for &(position, place) in self.places.iter() {
             counts[position] = self.counts[place];
         }
     }

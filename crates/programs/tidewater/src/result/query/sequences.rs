@@ -1,6 +1,9 @@
-//! How much of each sequence in a file a result has. The file may be of any size: its k-mers are looked up in batches.
+//! How much of each sequence in a file some results have. The file may be of any size: its k-mers are looked up in batches.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    mem::{replace, take},
+};
 
 use assay_program::{
     InputFile,
@@ -8,11 +11,14 @@ use assay_program::{
 };
 use serde::Serialize;
 
-use super::{KmerWindow, Lookup, Search};
+use super::{KmerWindow, Search};
 use crate::Error;
 
-/// A batch takes about 100 bytes for each.
-const BATCH_KMERS: usize = if cfg!(test) { 1000 } else { 1 << 22 };
+/// The memory for a batch.
+const BATCH_BYTES: usize = if cfg!(test) { 100_000 } else { 400 << 20 };
+/// What each k-mer of a batch takes, and what it takes for each result that is being read.
+const KMER_BYTES: usize = 84;
+const COUNT_BYTES: usize = 16;
 
 /// What a result has of one sequence.
 #[derive(Debug, PartialEq, Eq, Serialize)]
@@ -27,16 +33,41 @@ pub struct Coverage {
     pub median_count: u64,
 }
 
-impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F> {
+/// The [`Coverage`] of each sequence in each result.
+pub struct CoverageTable {
+    sequences: Vec<Sequence>,
+    /// For each result, a cell for each sequence.
+    cells: Vec<Vec<Cell>>,
+}
+
+impl CoverageTable {
+    /// Each sequence's name, and how many k-mers it has.
+    pub fn sequences(&self) -> impl ExactSizeIterator<Item = (&str, u64)> {
+        self.sequences.iter().map(|sequence| (sequence.name.as_str(), sequence.kmers))
+    }
+
+    /// Of each sequence, in the result with this number.
+    pub fn of(&self, result: usize) -> impl Iterator<Item = Coverage> {
+        self.sequences().zip(&self.cells[result]).map(|((name, kmers), &Cell { solid, median_count })| {
+            Coverage { name: name.into(), kmers, solid, median_count }
+        })
+    }
+}
+
+impl<E: From<Error> + Send> Search<'_, E> {
     /// The coverage of each record of a FASTA or FASTQ file. Blanks and digits in a sequence are only layout, and U is T.
-    pub fn coverage(&self, file: &InputFile) -> Result<Vec<Coverage>, E> {
+    pub fn coverage(&self, file: &InputFile) -> Result<CoverageTable, E> {
+        let being_read = self.results.min(self.threads * self.group);
         let mut reader = SequenceReader {
-            window: KmerWindow::new(self.params.k),
             search: self,
+            window: KmerWindow::new(self.params.k),
             batch: Vec::new(),
-            current: Sequence::default(),
-            ended: Vec::new(),
-            finished: Vec::new(),
+            batch_kmers: BATCH_BYTES / (KMER_BYTES + COUNT_BYTES * being_read),
+            ends: Vec::new(),
+            header: Vec::new(),
+            kmers: 0,
+            carried: vec![Histogram::default(); self.results],
+            table: CoverageTable { sequences: Vec::new(), cells: vec![Vec::new(); self.results] },
             failure: None,
         };
         let read = InputContents::read_sequences(file, |contents| read_records(contents, None, &mut reader));
@@ -45,7 +76,7 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F
         }
         read.map_err(Error::Input)?;
         reader.look_up_batch()?;
-        Ok(reader.finished)
+        Ok(reader.table)
     }
 }
 
@@ -58,73 +89,90 @@ fn as_dna(letter: u8) -> Option<u8> {
     }
 }
 
-#[derive(Default)]
 struct Sequence {
-    header: Vec<u8>,
-    kmers_in_batch: usize,
-    /// How many of its k-mers in earlier batches have each count.
-    counts: BTreeMap<u64, u64>,
+    name: String,
+    kmers: u64,
 }
 
-impl Sequence {
-    fn take_counts(&mut self, counts: &mut impl Iterator<Item = u64>) {
-        for count in counts.take(std::mem::take(&mut self.kmers_in_batch)) {
-            *self.counts.entry(count).or_default() += 1;
+#[derive(Clone, Copy)]
+struct Cell {
+    solid: u64,
+    median_count: u64,
+}
+
+/// How many of a sequence's k-mers have each count.
+#[derive(Clone, Default)]
+struct Histogram(BTreeMap<u64, u64>);
+
+impl Histogram {
+    fn with(mut self, counts: &[u64]) -> Self {
+        for run in counts.chunk_by(u64::eq) {
+            *self.0.entry(run[0]).or_default() += run.len() as u64;
         }
+        self
     }
 
-    fn finish(self) -> Coverage {
-        let kmers: u64 = self.counts.values().sum();
+    fn finish(self) -> Cell {
+        let kmers: u64 = self.0.values().sum();
         let mut passed = 0;
-        let median = self.counts.iter().find(|&(_, so_many)| {
+        let median = self.0.iter().find(|&(_, so_many)| {
             passed += so_many;
             passed > kmers / 2
         });
-        let header = String::from_utf8_lossy(&self.header[1..]);
-        Coverage {
-            name: header.split_whitespace().next().unwrap_or_default().into(),
-            kmers,
-            solid: kmers - self.counts.get(&0).unwrap_or(&0),
+        Cell {
+            solid: kmers - self.0.get(&0).unwrap_or(&0),
             median_count: median.map_or(0, |(&count, _)| count),
         }
     }
 }
 
-struct SequenceReader<'a, F, E> {
-    search: &'a Search<F>,
+struct SequenceReader<'a, E> {
+    search: &'a Search<'a, E>,
     window: KmerWindow,
-    /// The k-mers of `ended` and then of `current` that have not been looked up.
+    /// The k-mers that have not been looked up.
     batch: Vec<u64>,
-    current: Sequence,
-    ended: Vec<Sequence>,
-    finished: Vec<Coverage>,
+    batch_kmers: usize,
+    /// Where in the batch each sequence ends.
+    ends: Vec<usize>,
+    /// Of the sequence that is being read.
+    header: Vec<u8>,
+    kmers: u64,
+    /// For each result, the counts in earlier batches of the sequence with which this batch begins.
+    carried: Vec<Histogram>,
+    table: CoverageTable,
     /// Why the parser was stopped.
     failure: Option<E>,
 }
 
-impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> SequenceReader<'_, F, E> {
+impl<E: From<Error> + Send> SequenceReader<'_, E> {
     fn look_up_batch(&mut self) -> Result<(), E> {
-        let mut counts = self.search.look_up(&self.batch)?.into_iter();
-        self.batch.clear();
-        for mut sequence in self.ended.drain(..) {
-            sequence.take_counts(&mut counts);
-            self.finished.push(sequence.finish());
+        let (ends, carried) = (&self.ends, &self.carried);
+        let found = self.search.look_up(&self.batch, |result, counts| {
+            let (mut start, mut earlier) = (0, carried[result].clone());
+            let cell =
+                |&end: &usize| take(&mut earlier).with(&counts[replace(&mut start, end)..end]).finish();
+            (Vec::from_iter(ends.iter().map(cell)), earlier.with(&counts[start..]))
+        })?;
+        for (result, (cells, unfinished)) in found.into_iter().enumerate() {
+            self.table.cells[result].extend(cells);
+            self.carried[result] = unfinished;
         }
-        self.current.take_counts(&mut counts);
+        self.batch.clear();
+        self.ends.clear();
         Ok(())
     }
 }
 
-impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Records for SequenceReader<'_, F, E> {
+impl<E: From<Error> + Send> Records for SequenceReader<'_, E> {
     fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         if line == Line::Header {
-            self.current.header.extend(text);
+            self.header.extend(text);
         } else if line == Line::Sequence {
             let before = self.batch.len();
             self.batch.extend(text.iter().filter_map(|&letter| self.window.push(as_dna(letter)?)));
-            self.current.kmers_in_batch += self.batch.len() - before;
+            self.kmers += (self.batch.len() - before) as u64;
         }
-        if self.batch.len() >= BATCH_KMERS
+        if self.batch.len() >= self.batch_kmers
             && let Err(failure) = self.look_up_batch()
         {
             self.failure = Some(failure);
@@ -134,7 +182,10 @@ impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Records 
     }
 
     fn end_record(&mut self) -> Result<(), StopReading> {
-        self.ended.push(std::mem::take(&mut self.current));
+        let header = take(&mut self.header);
+        let name = String::from_utf8_lossy(&header[1..]).split_whitespace().next().unwrap_or_default().into();
+        self.table.sequences.push(Sequence { name, kmers: take(&mut self.kmers) });
+        self.ends.push(self.batch.len());
         self.window = KmerWindow::new(self.window.k);
         Ok(())
     }
