@@ -32,6 +32,9 @@ pub struct Source {
     /// Any text that is new to the grid. The machines that give the same one upload the same job
     #[arg(long, value_name = "TEXT", required = false)]
     pub key: String,
+    /// Send this share ungrouped. Give it on a notary's machine, whose disk the scratch files would share
+    #[arg(long)]
+    pub no_grouping: bool,
 }
 
 pub(crate) enum Upload {
@@ -46,14 +49,14 @@ impl Upload {
             command.args(PidRegistry::of(cluster.dir()).flag());
             command
         };
-        let Some(Source { share, key }) = job.source else {
+        let Some(Source { share, key, no_grouping }) = job.source else {
             let mut submit = command("submit");
             submit.args(job.widths.flags()).args(job.flags).args(job.files);
             return Self::Whole { submit };
         };
         let (mut open, mut add) = (command("open"), command("add"));
         open.args(["--key", key, "--sources", &share.of.to_string()]).args(job.flags);
-        add.args(["--source", &share.index.to_string()]);
+        add.args(["--source", &share.index.to_string()]).args(no_grouping.then_some("--no-grouping"));
         let close = share.is_first().then(|| command("close").into());
         Self::Share { open, add: add.into(), files: job.files.into(), close }
     }
