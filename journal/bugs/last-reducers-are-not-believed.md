@@ -1,6 +1,6 @@
 # The last reducers wait long for a holder that withholds many outputs
 
-- **Status:** Open. It costs only time, and the long form needs one worker to hold over a sixteenth of a job's mappers' outputs, and more than four.
+- **Status:** Open. It costs only time, and needs one worker to hold over a sixteenth of a job's mappers' outputs, and more than four.
 - **Found by** an independent record of a grid under faults, in which a job of two seconds stood still for 39 s, after a coordinator and a worker were killed together. A later check reproduced and traced a standstill with the same symptoms.
 - **How it showed:** Two of twelve reducers had no answer, and one of them had a rival. Then a dozen mappers or more were run again at once, and the job ended within a second.
 - **Cause:** A worker that served wrong bytes held those mappers' outputs, and only the last reducers still lacked them.
@@ -18,7 +18,6 @@ Then a follower and a worker were killed together.
 |---|---|---|
 | As it is | 28 | 29, 22, 8, 8, 6 |
 | Blaming no readers while one account holds all that they lack | 28 | 19, 16, 12, 11, 10 |
-| As it is, with no such worker (a release build) | 12 | 0.1 |
 
 In the longest, the leader's trace shows the reducer running late after 20 s and again after 19 s more. The outputs were judged slow within a second of that, and not before.
 
