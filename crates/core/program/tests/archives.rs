@@ -220,9 +220,17 @@ fn a_tar_whose_last_members_are_still_zeros_is_refused() {
     whole[2048..].fill(0);
     expect_refusal(file(&whole), "unfinished download");
 
-    let mut padded = tar(&TWO);
-    padded.resize(4 << 20, 0);
-    assert_eq!(read(&file(&padded)).unwrap(), "GATTACA CCAT ");
+    whole.truncate(3 * 10_240);
+    expect_refusal(file(&whole), "unfinished download");
+
+    for record_bytes in [10_240, 64 << 10, 4 << 20] {
+        // The end marker falls at each place in a record.
+        for blocks in (0..21).chain([123, 124, 125]).filter(|&blocks| blocks == 0 || record_bytes < 1 << 20) {
+            let mut padded = tar(&[TWO[0], TWO[1], ("a.bai", &vec![1; 512 * blocks])]);
+            padded.resize(padded.len().next_multiple_of(record_bytes), 0);
+            assert_eq!(read(&file(&padded)).unwrap(), "GATTACA CCAT ");
+        }
+    }
 }
 
 #[test]

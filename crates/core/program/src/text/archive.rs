@@ -26,8 +26,12 @@ const MEMBERS_MAX: usize = 1 << 20;
 const NAME_LETTERS_MAX: usize = 200;
 /// So many of the members that were left out are named in the warning.
 const NOTES_NAMED_MAX: usize = 10;
-/// A tar's last record is filled with zeros. Records are 10 KiB by default, and a few MiB at most, on tapes.
-const PADDING_BYTES_MAX: usize = 4 << 20;
+/// A tar's last record is filled with zeros. Every common writer's records are this long by default, or shorter.
+const USUAL_RECORD_BYTES: u64 = 10 << 10;
+/// Tapes have records of a few MiB at most, and nearly always of a power of two.
+const RECORD_BYTES_MAX: u64 = 4 << 20;
+const ZEROS_AT_END: &str = "it ends in more zeros than fill a last record, as an unfinished download or copy does. Fetch it again. If it was \
+                            made with an unusual `tar -b`, and you know it to be whole, unpack it";
 const UNPACK: &str = "unpack the archive, and give its files of reads";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +68,7 @@ impl Archive {
             Walk { file: file.clone(), found, names: BTreeSet::new(), notes: Vec::new(), files: 0 };
         // As with a `ReadAhead`, it is never joined.
         thread::Builder::new().name("archive".into()).spawn(move || {
-            let mut raw = Raw(text);
+            let mut raw = Raw { text, bytes: 0 };
             let walked = match self {
                 Self::Tar => tar::walk(&mut raw, &mut walk),
                 Self::Zip => zip::walk(&mut raw, &mut walk),
@@ -189,7 +193,11 @@ fn explain(what: &str, error: io::Error) -> io::Error {
 }
 
 /// An archive's bytes. It waits out a silent pipe, and marks its errors as [`Passed`].
-struct Raw(Text);
+struct Raw {
+    text: Text,
+    /// How many have been consumed.
+    bytes: u64,
+}
 
 impl Raw {
     /// Only the zeros that fill a last block may follow an archive. Reading them also checks the compression around it.
@@ -203,26 +211,25 @@ impl Raw {
                 let cause = "other bytes follow its end: it is damaged, or was joined to another file. Give each by itself";
                 return Err(Damaged(cause.into()).into());
             }
-            padding_bytes += rest.len();
-            if padding_bytes > PADDING_BYTES_MAX {
-                let cause =
-                    "it ends in megabytes of zeros, as an unfinished download or copy does. Fetch it again";
-                return Err(Damaged(cause.into()).into());
-            }
+            padding_bytes += rest.len() as u64;
             match rest.len() {
-                0 => return Ok(()),
-                zeros => self.consume(zeros),
+                1.. if padding_bytes > RECORD_BYTES_MAX => break,
+                zeros @ 1.. => self.consume(zeros),
+                0 if padding_bytes <= USUAL_RECORD_BYTES => return Ok(()),
+                0 if self.bytes.is_multiple_of(padding_bytes.next_power_of_two()) => return Ok(()),
+                0 => break,
             }
         }
+        Err(Damaged(ZEROS_AT_END.into()).into())
     }
 }
 
 impl BufRead for Raw {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         loop {
-            match self.0.fill_buf() {
+            match self.text.fill_buf() {
                 Ok([]) => return Ok(&[]),
-                Ok(_) => return self.0.fill_buf(),
+                Ok(_) => return self.text.fill_buf(),
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
                 Err(cause) => return Err(passed(cause)),
             }
@@ -230,7 +237,8 @@ impl BufRead for Raw {
     }
 
     fn consume(&mut self, bytes: usize) {
-        self.0.consume(bytes);
+        self.bytes += bytes as u64;
+        self.text.consume(bytes);
     }
 }
 
