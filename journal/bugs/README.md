@@ -431,6 +431,7 @@ A limit was also often written into the documents where a few lines would have m
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
 | [oversized-mappers-run-alone](oversized-mappers-run-alone.md) | Mappers that seemed too large for the disks ran one at a time |
+| [overtaken-add-finds-no-job](overtaken-add-finds-no-job.md) | A `job add` that a close overtook said that there was no such job |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
 | [own-certificate-refused](own-certificate-refused.md) | `install.sh` refused a certificate that the operator had brought |
 | [packed-input-refused-late](packed-input-refused-late.md) | A pipeline's compressed input was uploaded before it proved too large |

@@ -70,7 +70,8 @@ impl Client {
     ) -> anyhow::Result<()> {
         let added = self.add_to_open_upload((id, index), input, catalog, progress).await;
         // A close may overtake a repeated source at any step. Its refusals would then advise making a second job.
-        let is_gone = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::NotFound);
+        // A coordinator then knows no such upload, and a notary calls it a conflict.
+        let is_gone = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused(it)) if matches!(it.cause, Cause::NotFound | Cause::Conflict));
         ensure!(
             !(added.as_ref().is_err_and(is_gone) && self.status(id).await.is_ok()),
             "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"

@@ -86,6 +86,18 @@ fn a_file_that_two_sources_have_is_refused_unless_that_is_meant() {
     }
 }
 
+/// The pipe opens once the client is past the coordinators, so it is a notary that refuses.
+#[test]
+fn a_repeated_source_that_a_close_overtakes_says_so() {
+    let scene = Scene::new();
+    let id = scene.run("assay job open --sources 1").unwrap();
+    scene.run(&format!("assay job add {id} --source 0 a.fa && mkfifo pipe")).unwrap();
+    let writer = format!("(exec 3>pipe; assay job close {id} >/dev/null 2>&1; cat a.fa >&3)");
+    let late =
+        scene.run(&format!("{writer} & assay job add {id} --source 0 --no-grouping pipe")).unwrap_err();
+    assert!(late.to_string().contains("was closed with all its sources"), "{late}");
+}
+
 #[test]
 fn a_files_name_forges_no_line_and_is_said_to_be_the_submitters_word() {
     let scene = Scene::new();
