@@ -14,7 +14,7 @@
 | After the parser | Fingerprints and checksums are then of the file as it is, so a repeat is still found. The content sum is of what is packed, so nothing later changes. |
 | Before masking | A masked base would count as a mismatch. |
 | Reads of up to 1,000 letters | A chance match in a chromosome would drop all that follows it. It also bounds what is held. |
-| The receipt has a rule's name, and not `true` | A later rule then cannot be taken for this one. And a sample's key is hashed from an encoding with no field names, in which `true` and `--min-quality 1` would be the same byte. |
+| The receipt has a rule's number | It first had a name. But statuses, pages and `result verify`, also that of 0.8.0, show only the parameters that are numbers, so a trimmed result looked like a whole one. In a sample's key it is tagged, since that encoding has no names of fields, and `--min-quality 1` would be the same byte. |
 | Only the newest version of the program trims | Release 0.8.0 ignores parameters that it does not know, so its notary would import whole reads. It cannot load this version. The price is that such a job waits for format 8, and runs only on workers of 0.9.0. |
 
 ## The rule for adapters
@@ -70,7 +70,7 @@ The test is 200,000 simulated reads of 150 bases, from a random genome of a mill
 
 ## What it costs
 
-One wrong letter among the first 12 leaves two of their three groups of four right. So each place gets three bytes of four bases each, and 64 places are compared with all adapters at once. The rule itself is tried at about one place in 20 reads, besides the true ones.
+One wrong letter among the first 12 leaves two of their three groups of four right. So each place gets three bytes of four bases each, and 64 places are compared with all adapters at once. The rule itself is tried at about one place in 30 reads, besides the true ones.
 
 These are ns a base for parsing and packing FASTQ from memory, on one thread, in a release build, on an EPYC with AVX-512 and a load of 100 on 32 cores. Each is the best of 15 readings, for three runs.
 fastp's are its CPU time with one worker, plain files, no filters and one adapter.
@@ -84,7 +84,7 @@ fastp's are its CPU time with one worker, plain files, no filters and one adapte
 | fastp, only reading and writing | 23 to 28 | 11 to 15 |
 | fastp, trimming both | 40 to 43 | 27 to 29 |
 
-For 10 Tbases on 16 cores that is five minutes more. Without the flags, the parser feeds the packer directly, as before.
+For 10 Tbases on 16 cores that is five minutes more. Without the flags, the parser feeds the packer directly: 0.66 to 0.79 ns a base, against 0.72 to 0.86 for the commit before, in three alternating runs.
 
 The first search stored each place's byte, and loaded it three times. It took 0.46 to 0.54 ns a base by itself. Working the bytes out three times, with the overlap raised to 6 and the last places in vectors too, took 0.31 to 0.48.
 

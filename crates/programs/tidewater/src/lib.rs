@@ -46,7 +46,7 @@ use std::{io, path::PathBuf, sync::Arc};
 use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
 pub use packing::{PackedFor, Packing, WrongPacking};
-pub use params::{AdapterRule, BadParams, Params, TailRule, Trimming};
+pub use params::{BadParams, Params, Trimming};
 pub use reference::{Resources, reference, reference_with_inputs};
 pub use result::query::{
     Coverage, CoverageTable, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, SpanPlace, query,

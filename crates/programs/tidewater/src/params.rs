@@ -1,9 +1,9 @@
 //! The numbers that, with the reads, decide a result.
 
-use std::fmt;
+use std::{fmt, ops::Not};
 
 use assay_dataflow::ProgramRef;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{NAME, VERSION};
 
@@ -14,6 +14,8 @@ pub(crate) const QUALITY_MAX: u8 = b'~' - b'!';
 /// The letters that stand for quality 0: today, and in Illumina's files until 2011.
 pub(crate) const PHRED_33: u8 = b'!';
 pub(crate) const PHRED_64: u8 = b'@';
+/// The number of the rules in [`trimming`](crate::format::trimming). Statuses and pages show only parameters that are numbers.
+const TRIMMING_RULE: u64 = 1;
 
 /// What a user chooses for a k-mer job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +32,14 @@ pub struct Params {
     /// The code of the letter for quality 0, if the user has stated it. Like `min_quality`, it acts when reads are packed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quality_offset: Option<u8>,
-    /// The rule by which adapters are cut off when reads are packed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trim_adapters: Option<AdapterRule>,
+    /// Whether adapters are cut off when reads are packed. It is written as the number of the rule.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    #[serde(serialize_with = "write_rule::<'a', _>", deserialize_with = "read_rule")]
+    pub trim_adapters: bool,
     /// The same, for tails.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trim_tails: Option<TailRule>,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    #[serde(serialize_with = "write_rule::<'t', _>", deserialize_with = "read_rule")]
+    pub trim_tails: bool,
 }
 
 /// What is cut off the ends of reads.
@@ -63,35 +67,19 @@ impl fmt::Display for Trimming {
     }
 }
 
-/// A rule for `--trim-adapters`.
-///
-/// A rule is written by its name in every encoding. Keys are hashed from one that has no field names, in which two numbers would be alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "&'static str")]
-pub enum AdapterRule {
-    /// The only one so far.
-    #[serde(rename = "adapters-1")]
-    First,
-}
-
-/// A rule for `--trim-tails`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "&'static str")]
-pub enum TailRule {
-    /// The only one so far.
-    #[serde(rename = "poly-g-1")]
-    First,
-}
-
-impl From<AdapterRule> for &'static str {
-    fn from(AdapterRule::First: AdapterRule) -> Self {
-        "adapters-1"
+/// Keys are hashed from an encoding that has no names of fields. There, a bare number would be that of another field.
+fn write_rule<const TAG: char, S: Serializer>(_: &bool, to: S) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() {
+        TRIMMING_RULE.serialize(to)
+    } else {
+        ("trim", TAG, TRIMMING_RULE).serialize(to)
     }
 }
 
-impl From<TailRule> for &'static str {
-    fn from(TailRule::First: TailRule) -> Self {
-        "poly-g-1"
+fn read_rule<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    match u64::deserialize(from)? {
+        TRIMMING_RULE => Ok(true),
+        other => Err(de::Error::custom(format!("rule {other} for trimming needs a later release"))),
     }
 }
 
@@ -139,8 +127,8 @@ impl Default for Params {
             min_count: 2,
             min_quality: 0,
             quality_offset: None,
-            trim_adapters: None,
-            trim_tails: None,
+            trim_adapters: false,
+            trim_tails: false,
         }
     }
 }
@@ -178,16 +166,12 @@ impl Params {
 
     /// The same, with this cut off each read.
     pub fn with_trimming(self, Trimming { adapters, tails }: Trimming) -> Self {
-        Self {
-            trim_adapters: adapters.then_some(AdapterRule::First),
-            trim_tails: tails.then_some(TailRule::First),
-            ..self
-        }
+        Self { trim_adapters: adapters, trim_tails: tails, ..self }
     }
 
     /// What is cut off each read.
     pub fn trimming(self) -> Trimming {
-        Trimming { adapters: self.trim_adapters.is_some(), tails: self.trim_tails.is_some() }
+        Trimming { adapters: self.trim_adapters, tails: self.trim_tails }
     }
 
     /// What a result's files record of them.

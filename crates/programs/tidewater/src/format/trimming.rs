@@ -1,6 +1,6 @@
 //! `--trim-tails` and `--trim-adapters`: the rules by which the end of a read is cut off before it is packed.
 //!
-//! They decide results, so they never change: another rule needs another name. Each looks at one read's letters alone, in integers.
+//! They decide results, so they never change: another rule needs another number. Each looks at one read's letters alone, in integers.
 //! So it gives the same on any machine, however the input is divided. `journal/read-trimming.md` has the rules that lost.
 
 mod adapters;

@@ -165,12 +165,9 @@ fn a_trimmed_job_is_sealed() {
 #[test]
 fn the_parameters_name_each_rule_and_no_other_rule_or_version_may_stand_in() {
     let program = params(BOTH).program();
-    assert_eq!(
-        program.params,
-        r#"{"k":15,"min_count":1,"trim_adapters":"adapters-1","trim_tails":"poly-g-1"}"#
-    );
+    assert_eq!(program.params, r#"{"k":15,"min_count":1,"trim_adapters":1,"trim_tails":1}"#);
     assert_eq!(Params::from_json(&program.params), Ok(params(BOTH)));
-    assert!(Params::from_json(&program.params.replace("adapters-1", "adapters-2")).is_err());
+    assert!(Params::from_json(&program.params.replace("adapters\":1", "adapters\":2")).is_err());
 
     let (stored, wanted) = (BOTH, Trimming::NONE);
     let packing = Packing::of(&program).unwrap();

@@ -28,7 +28,9 @@ const LETTERS_PER_MISMATCH: usize = 8;
 /// How many places are ruled out at once.
 const BLOCK: usize = 64;
 /// The different seeds, in [`quad`]s.
-const SEEDS: [[u8; SEED / 4]; 5] = [seed_of(0), seed_of(4), seed_of(5), seed_of(6), seed_of(7)];
+const SEEDS: [[u8; 3]; 5] = quads_of([0, 4, 5, 6, 7], [0, 4, 8]);
+const SHORTEST_OVERLAPS: [[u8; 2]; 4] = quads_of([0, 4, 5, 6], [0, OVERLAP_MIN - 4]);
+const _: () = assert!(OVERLAP_MIN >= 4 && SEED == 12, "the search relies on whole quads");
 
 /// Whether the `rest` of a read begins with an adapter, or is the start of one.
 fn is_adapter(rest: &[u8]) -> bool {
@@ -108,14 +110,15 @@ impl HeldRead {
         None
     }
 
-    /// The last places, where an adapter's first quad must be right.
+    /// The last places, where an adapter's first [`OVERLAP_MIN`] letters must be right. Two quads cover those.
     #[inline(always)]
     fn first_without_seed(&self) -> Option<usize> {
         let start = (self.end + 1).saturating_sub(SEED);
         let mut hits = [0; 16];
-        for (hit, quad) in hits.iter_mut().zip(self.quads::<16>(start)) {
-            for seed in SEEDS {
-                *hit |= u8::from(quad == seed[0]);
+        let [first, last]: [[u8; 16]; 2] = [self.quads(start), self.quads(start + OVERLAP_MIN - 4)];
+        for at in 0..16 {
+            for ends in SHORTEST_OVERLAPS {
+                hits[at] |= u8::from((first[at] == ends[0]) & (last[at] == ends[1]));
             }
         }
         let is_hit = u128::from_le_bytes(hits) & ((1 << (8 * (SEED - OVERLAP_MIN))) - 1) != 0;
@@ -145,8 +148,13 @@ const fn quad([a, b, c, d]: [u8; 4]) -> u8 {
     (a >> 1 & 3) | (b & 6) << 1 | (c & 6) << 3 | (d & 6) << 5
 }
 
-const fn seed_of(adapter: usize) -> [u8; SEED / 4] {
-    let fours = ADAPTERS[adapter].as_chunks().0;
-    [quad(fours[0]), quad(fours[1]), quad(fours[2])]
+/// The quads at these `places` of each of these `adapters`.
+const fn quads_of<const A: usize, const P: usize>(adapters: [usize; A], places: [usize; P]) -> [[u8; P]; A] {
+    let (mut quads, mut at) = ([[0; P]; A], 0);
+    while at < A * P {
+        let letters = ADAPTERS[adapters[at / P]].split_at(places[at % P]).1;
+        quads[at / P][at % P] = quad(*letters.first_chunk().expect("every adapter is longer than a seed"));
+        at += 1;
+    }
+    quads
 }
-const _: () = assert!(OVERLAP_MIN >= 4 && SEED == 12, "the search relies on whole quads");

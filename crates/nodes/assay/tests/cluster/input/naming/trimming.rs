@@ -36,8 +36,9 @@ fn every_way_in_gives_the_root_of_the_inserts_and_a_receipt_with_the_rules() {
     ));
     for job in [of_sheet, of_sources] {
         assert_eq!(scene.cluster.wait(job.parse().unwrap()).unwrap().root, root);
-        let receipt = scene.run(&format!("assay job fetch {job} --out {job} >&2 && cat {job}/receipt.json"));
-        assert!(receipt.contains("adapters-1") && receipt.contains("poly-g-1"), "{receipt}");
+        let receipt =
+            scene.run(&format!("assay job fetch {job} --out {job} >&2 && assay result verify {job}"));
+        assert!(receipt.contains("trim_adapters=1 trim_tails=1"), "{receipt}");
         let count = scene
             .run(&format!("assay result query job:{job} $(sed -n 2p clean.fq | cut -c 1-31) | cut -f 2"));
         assert_eq!(
