@@ -234,6 +234,7 @@ A limit was also often written into the documents where a few lines would have m
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
+| [governor-with-one-server](governor-with-one-server.md) | A worker kept its owner's line full while two notaries were down |
 | [greedy-kernel-fails-slowly](greedy-kernel-fails-slowly.md) | A module over the limit of memory was compiled again for every attempt |
 | [greedy-seal-upload-never-ends](greedy-seal-upload-never-ends.md) | An upload never ended if its seal took too much memory to compile |
 | [grown-disk-needs-restart](grown-disk-needs-restart.md) | A notary does not use a disk that was grown under it for its runs |

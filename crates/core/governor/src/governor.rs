@@ -93,9 +93,11 @@ impl Governor {
 
     /// Moves the rate.
     pub fn observe(&mut self, sample: Sample) {
-        self.samples.retain(|other| other.turn != sample.turn && other.at + STALE_AFTER > sample.at);
+        self.samples.retain(|other| other.at + STALE_AFTER > sample.at);
+        // If only one server answers, the rate is measured from its previous answer.
+        let previous = self.samples.extract_if(.., |other| other.turn == sample.turn).last();
+        let oldest = self.samples.iter().copied().min_by_key(|other| other.at).or(previous).unwrap_or(sample);
         self.samples.push(sample);
-        let oldest = self.samples.iter().copied().min_by_key(|sample| sample.at).unwrap_or(sample);
         self.samples.sort_by_key(|sample| sample.queue);
         let median = self.samples[self.samples.len() / 2];
         if self.medians.len() == TURNS {

@@ -22,6 +22,8 @@ struct Line {
     demand_until: u64,
     /// What the owner sends from the 20th second to the 40th.
     owner: Owner,
+    /// How many of the three servers still answer after the 15th second.
+    servers_left: usize,
     /// How long each server's answers wait on the way to it, and on the way back, apart from this line's queue.
     elsewhere_ms: [[f64; 2]; 3],
     governor: fn() -> Governor,
@@ -57,6 +59,7 @@ impl Line {
             demand: f64::INFINITY,
             demand_until: 20,
             owner: Owner::Idle,
+            servers_left: 3,
             elsewhere_ms,
             governor: Governor::default,
             seed,
@@ -97,7 +100,8 @@ impl Line {
                 (_, 0) => rounds.turn(ms(now as f64), REST, [(&governor, total as u64); 2]),
                 _ => None,
             };
-            if let Some(server) = turn.filter(|_| self.random() > 0.01) {
+            let answering = turn.filter(|&server| now < 15_000 || server < self.servers_left);
+            if let Some(server) = answering.filter(|_| self.random() > 0.01) {
                 let [up, down] = self.elsewhere_ms[server].map(|wait| {
                     self.round_trip_ms as f64 / 2.0 + self.jitter() + if now > 1000 { wait } else { 0.0 }
                 });
@@ -250,6 +254,15 @@ fn the_owners_upload_gets_the_line_within_seconds_and_gives_it_back() {
         let record = Line { owner: Owner::Upload, ..Line::of(2.0, seed) }.run(60);
         record.assert(23..40, |it| it.used < 0.1);
         record.assert(45..60, |it| it.used > 0.85);
+    }
+}
+
+#[test]
+fn the_owner_gets_the_line_while_only_one_server_answers() {
+    for seed in SEEDS {
+        let record = Line { owner: Owner::Upload, servers_left: 1, ..Line::of(2.0, seed) }.run(80);
+        record.assert(25..40, |it| it.used < 0.1);
+        record.assert(60..80, |it| it.used > 0.7);
     }
 }
 
