@@ -96,7 +96,7 @@ Nine of the [joint seal's attacks](joint-seal.md#the-attacks-and-their-tests) ru
 | Unpack a few bytes to many k-mers | Malformed | `a_few_bytes_cannot_unpack_to_many_kmers` |
 
 The last is what entropy coding invites: a likely symbol takes a hundredth of a bit. So a block must have a byte for each 16 k-mers, and half a byte for each run of equal counts. A writer pads one that is shorter, which changes no figure above.
-The first bound allowed over three times as many runs. A liar can still have a notary sort 100 bytes on disk for each that it sends, within the limit on an output's length. An independent check reached 70.
+The first bound allowed over three times as many runs. A liar can still have a notary sort over 100 bytes on disk for each that it sends, within the limit on an output's length. An independent check reached 111 with counts of 4,096, and 70 while the sorter still added up equal runs first.
 
 **We first wrote that seals which keep failing send the tasks to a notary, and that was false.** The same check showed that a full disk counted as an outage, so such a seal was tried for ever. Now it counts, if a worker's packed witness is among what it read
 (`a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary`). Each of the twelve tries before that may still clear other jobs' copies from a notary's disk.
