@@ -68,7 +68,7 @@ fn available() -> impl Iterator<Item = Level> {
         #[cfg(target_arch = "x86_64")]
         (Level::Avx2, x86::has_avx2()),
         #[cfg(target_arch = "x86_64")]
-        (Level::Avx512, x86::has_avx512() && std::env::var_os("WITHOUT_AVX512").is_none()),
+        (Level::Avx512, x86::has_avx512()),
     ];
     levels.into_iter().filter_map(|(level, works)| works.then_some(level))
 }

@@ -21,8 +21,6 @@ pub struct KmerJob {
     pub packing: Packing,
     pub geometry: Geometry,
     pub pipeline: Pipeline,
-    /// Leaves the weak k-mers out of a packed witness, as a seal by proof would.
-    pub packs_only_solid: bool,
     /// Lets small tests have packed witnesses.
     #[cfg(test)]
     pub packs_always: bool,
@@ -49,7 +47,6 @@ impl KmerJob {
             packing,
             geometry: Geometry::new(params.k),
             pipeline: pipeline.clone(),
-            packs_only_solid: false,
             #[cfg(test)]
             packs_always: false,
         })

@@ -29,9 +29,7 @@ impl Vaes {
     fn all(key: &TallyKey) -> impl Iterator<Item = Self> {
         // SAFETY: the feature that it needs has just been detected.
         let keys = (has!("aes") && has!("vaes")).then(|| unsafe { expand(key) });
-        let wide = keys
-            .filter(|_| has!("avx512f") && std::env::var_os("WITHOUT_AVX512").is_none())
-            .map(|keys| Width::Avx512(Box::new(keys.map(repeated))));
+        let wide = keys.filter(|_| has!("avx512f")).map(|keys| Width::Avx512(Box::new(keys.map(repeated))));
         let narrow = keys.filter(|_| has!("avx2")).map(|keys| Width::Avx2(Box::new(keys.map(repeated))));
         wide.into_iter().chain(narrow).map(Self)
     }

@@ -421,7 +421,7 @@ fn respell_witness(job: &KmerJob, index: u32, honest: &[Piece]) -> Result<Vec<Ve
 }
 
 /// Reads a shard and its witness, with the empty blocks that end a slice's weak ones.
-pub(crate) fn read_with_witness(
+fn read_with_witness(
     job: &KmerJob,
     index: u32,
     output: &[Piece],

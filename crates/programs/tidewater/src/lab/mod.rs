@@ -15,5 +15,3 @@ pub use reads::{Shape, SyntheticRead, SyntheticReads};
 pub use stream::{Encoding, write_reads};
 
 pub use crate::result::export_shard;
-#[cfg(target_arch = "x86_64")]
-pub use crate::seal::sumcheck::{gate, trials as sumcheck};

@@ -22,8 +22,6 @@ mod links;
 mod packed;
 mod path_sorter;
 mod repeats;
-#[cfg(all(feature = "lab", target_arch = "x86_64"))]
-pub(crate) mod sumcheck;
 mod witness;
 
 use std::{
@@ -162,16 +160,7 @@ impl Seal for KmerJob {
                 .is_some()
             {
                 let sorter = sorter.get_or_insert_with(|| PathSorter::new(self.params, workspace));
-                packed::tally_and_restore(
-                    self,
-                    member.index,
-                    output,
-                    #[inline(always)]
-                    |bucket, class| tallier.add_each(0, bucket.into(), &class.kmers, &class.counts),
-                    &mut Spectrum::default(),
-                    sorter,
-                    workspace,
-                )?;
+                packed::tally_and_restore(self, member.index, output, &mut tallier, sorter, workspace)?;
                 continue;
             }
             let (buckets, mut spectrum) = (self.graph_buckets(member.index), Spectrum::default());

@@ -5,14 +5,13 @@
 //! one true shard, and the hash that the worker signed is right or it is not.
 
 use assay_commitment::Piece;
-use assay_program::{Fault, ScratchPiece, Sink, Workspace};
+use assay_program::{Fault, ScratchPiece, Sink, Tallier, Workspace};
 
 use super::path_sorter::{DistinctBatch, PathSorter};
 use crate::{
     cpu,
     format::{packed::PackedReader, require, spectrum::Spectrum},
     job::KmerJob,
-    kmer::CountedKmers,
     stage::graph::{DIGEST_PIECE, PACKED_PIECE, SHARD_PIECE, ShardWriter, WITNESS_PIECE},
 };
 
@@ -23,8 +22,7 @@ pub fn tally_and_restore(
     job: &KmerJob,
     index: u32,
     output: &mut [Piece],
-    mut tally: impl FnMut(u32, &CountedKmers),
-    spectrum: &mut Spectrum,
+    tallier: &mut Tallier,
     sorter: &mut PathSorter,
     workspace: &Workspace,
 ) -> Result<(), Fault> {
@@ -37,12 +35,13 @@ pub fn tally_and_restore(
         digest: Vec::new(),
     };
     let mut shard = ShardWriter::start(job.params, buckets.clone(), &mut restored, workspace)?;
+    let mut spectrum = Spectrum::default();
     let mut take = |DistinctBatch { bucket, classes, starts_neighbourhood }: DistinctBatch| {
         cpu::fastest(
             #[inline(always)]
             || {
                 for class in classes {
-                    tally(bucket, class);
+                    tallier.add_each(0, bucket.into(), &class.kmers, &class.counts);
                     spectrum.add_all(&class.kmers, &class.counts)?;
                 }
                 Ok::<_, Fault>(())
@@ -64,7 +63,7 @@ pub fn tally_and_restore(
         sorter.add(block, &mut take)?;
     }
     sorter.end_bucket(&mut take)?;
-    shard.finish()?.finish(spectrum.clone())?;
+    shard.finish()?.finish(spectrum)?;
     let shard = restored.shard.finish()?;
     require(shard.name() == name(SHARD_PIECE), OTHER_SHARD)?;
     super::check_digest(output, &restored.digest)?;

@@ -56,18 +56,7 @@ impl PartTallier {
     /// No branch depends on whether it is a repeat, since that cannot be guessed.
     #[inline(always)]
     pub fn add(&mut self, super_kmer: SuperKmer, weight: u64) {
-        self.add_and(super_kmer, weight, |_, _| {});
-    }
-
-    pub fn counting_repeats(self) -> Self {
-        Self { counts_repeats: true, ..self }
-    }
-
-    /// `also` gets all that passes through the cipher.
-    #[inline(always)]
-    pub fn add_and(&mut self, super_kmer: SuperKmer, weight: u64, mut also: impl FnMut(SuperKmer, u64)) {
         if !self.counts_repeats || weight != 1 {
-            also(super_kmer, weight);
             return self.direct.add(super_kmer, weight);
         }
         let SuperKmer { bucket, head: Kmer(head), more, tail } = super_kmer;
@@ -83,20 +72,19 @@ impl PartTallier {
         *slot = to as u16;
         self.length += usize::from(!is_repeat);
         if self.length == HELD {
-            self.pass_on(also);
+            self.pass_on();
         }
     }
 
     pub fn finish(mut self) -> Vec<Tally> {
-        self.pass_on(|_, _| {});
+        self.pass_on();
         self.repeated.finish().into_iter().zip(self.direct.finish()).map(|(one, other)| one + other).collect()
     }
 
     #[inline(never)]
-    pub fn pass_on(&mut self, mut also: impl FnMut(SuperKmer, u64)) {
+    fn pass_on(&mut self) {
         for &Held { head, tail, bucket_and_more, times } in &self.held[..std::mem::take(&mut self.length)] {
             let (bucket, more) = ((bucket_and_more >> 32) as u32, bucket_and_more as u32);
-            also(SuperKmer { bucket, head: Kmer(head), more, tail }, times);
             self.repeated.add_weighted(SuperKmer { bucket, head: Kmer(head), more, tail }, times);
         }
     }

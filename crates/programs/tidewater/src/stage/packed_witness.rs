@@ -64,8 +64,7 @@ pub fn write(
 ) -> Result<(), Fault> {
     let (geometry, buckets) = (job.geometry, job.graph_buckets(index));
     let read = |class| BlockReader::of_pairs(table.reader(), buckets.clone(), job.params, class);
-    let mut classes = vec![read(KmerClass::Solid)?, read(KmerClass::Weak)?];
-    classes.truncate(if job.packs_only_solid { 1 } else { 2 });
+    let mut classes = [read(KmerClass::Solid)?, read(KmerClass::Weak)?];
     let [mut by_right, mut by_home] = [(); 2].map(|()| RunSorter::new(geometry, workspace));
     let (mut joiner, mut kmers) = (Joiner::new(geometry), 0);
     let (mut writer, mut frames) = (PackedWriter::new(geometry), FrameWriter::new(buckets.start));
