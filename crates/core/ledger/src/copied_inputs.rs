@@ -5,7 +5,7 @@
 use assay_dataflow::{DatasetName, JobId};
 use imbl::OrdMap;
 
-use crate::{INCLUDED_MAX, Ledger, Outcome, Refusal};
+use crate::{Ledger, Outcome, Refusal};
 
 /// For each open upload and running job that has copied any, their ids. Some may have been deleted since.
 pub(crate) type CopiedInputs = OrdMap<JobId, Vec<JobId>>;
@@ -15,8 +15,9 @@ impl Ledger {
         if self.format() < 6 || self.upload(upload).is_none() {
             return Outcome::Stale;
         }
-        if names.len() > INCLUDED_MAX {
-            return Outcome::Refused(Refusal::InvalidJob(format!("it reads over {INCLUDED_MAX} datasets")));
+        let most = self.included_max();
+        if names.len() > most {
+            return Outcome::Refused(Refusal::InvalidJob(format!("it reads over {most} datasets")));
         }
         let ids = names.iter().filter_map(|&name| Some(self.kept_input(name).ok()?.job)).collect();
         self.added.copied_inputs.insert(upload, ids);

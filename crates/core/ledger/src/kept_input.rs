@@ -22,8 +22,10 @@ use crate::{
     room::Footprint,
 };
 
-/// The most inputs that one may include, directly or not.
-pub const INCLUDED_MAX: usize = 1024;
+/// The most inputs that one may include, directly or not, before format 8.
+const INCLUDED_MAX_BEFORE_8: usize = 1024;
+/// A pooled count includes an input for each lane that was added to a study.
+const INCLUDED_MAX: usize = 16_384;
 
 /// The input of a job that has been acknowledged. Its parts never change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,19 +110,24 @@ impl Ledger {
             .collect()
     }
 
+    /// The most inputs that one may include, directly or not.
+    pub fn included_max(&self) -> usize {
+        if self.format() >= 8 { INCLUDED_MAX } else { INCLUDED_MAX_BEFORE_8 }
+    }
+
     /// All the inputs that these names stand for, each after those that it includes.
     pub(crate) fn resolve(&self, names: &[DatasetName]) -> Result<Vec<JobId>, Refusal> {
-        let mut ids = Vec::new();
+        let (mut ids, mut seen, most) = (Vec::new(), BTreeSet::new(), self.included_max());
         for &name in names {
             let kept = self.kept_input(name)?;
             for &id in kept.input.includes.iter().chain([&kept.job]) {
-                if ids.contains(&id) {
+                if !seen.insert(id) {
                     return Err(Refusal::DatasetRepeated(self.closed_input(id).map_or(name, |it| it.name)));
                 }
                 ids.push(id);
             }
-            if ids.len() > INCLUDED_MAX {
-                return Err(Refusal::InvalidJob(format!("it reads over {INCLUDED_MAX} datasets")));
+            if ids.len() > most {
+                return Err(Refusal::InvalidJob(format!("it reads over {most} datasets")));
             }
         }
         Ok(ids)

@@ -71,7 +71,7 @@ pub use format_3_pause::RetentionMark;
 pub use handover::{Handover, HandoverNote, NotedPass, NotedWait, RescueStep};
 pub use intake::Submission;
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
-pub use kept_input::{ClosedInput, INCLUDED_MAX, KeptInput};
+pub use kept_input::{ClosedInput, KeptInput};
 pub use load::{Bounds, Resource};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
 pub use order::{Action, EDITS_KEPT_MAX, Order};

@@ -169,6 +169,9 @@ impl SignedStudy {
 pub fn study_params(of_job: &str) -> String {
     let mut params: BTreeMap<String, serde_json::Value> = serde_json::from_str(of_job).unwrap_or_default();
     params.remove("quality_offset");
+    if let Some(quality) = params.remove("min_quality_in_phred_64") {
+        params.insert("min_quality".into(), quality);
+    }
     serde_json::to_string(&params).expect("it was JSON")
 }
 

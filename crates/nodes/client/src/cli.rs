@@ -24,6 +24,7 @@ mod show;
 mod sign_up;
 mod sources;
 mod storage;
+mod study;
 mod submit;
 mod submit_args;
 mod templates;
@@ -41,6 +42,8 @@ pub(crate) use show::rough_time;
 pub enum Command {
     /// Submit jobs, watch them, and fetch their results
     Job(GridCommand<job::Command>),
+    /// List, fetch, publish and delete studies: the samples of a sheet, as one signed whole
+    Study(GridCommand<study::Command>),
     /// List and delete the inputs that jobs have kept
     Dataset(GridCommand<dataset::Command>),
     /// Verify, query or export a result
@@ -76,11 +79,12 @@ pub enum Command {
 #[error("{0}")]
 pub struct UsageError(pub String);
 
-/// `job wait --timeout` ran out before the job ended. The exit code is 3.
+/// `job wait --timeout` or `study wait --timeout` ran out. The exit code is 3.
 #[derive(Debug, thiserror::Error)]
-#[error("job {job} {state}. To go on waiting: assay job wait {job}")]
+#[error("{kind} {name} {state}. To go on waiting: assay {kind} wait {name}")]
 pub struct TimedOut {
-    job: String,
+    kind: &'static str,
+    name: String,
     state: &'static str,
 }
 
@@ -88,6 +92,7 @@ pub struct TimedOut {
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {
         Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,
+        Command::Study(study) => study.command.run(&study.grid, study.output).await,
         Command::Dataset(dataset) => dataset.command.run(&dataset.grid, dataset.output).await,
         Command::Result(command) => command.run(),
         Command::Reference(reference) => reference.run(),

@@ -4,7 +4,10 @@
 //! One file that is named twice is found before anything is uploaded. Any other repeat is found once it has been read, by
 //! [`SeenFiles`]. A coordinator compares the files of several sources in the same way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+};
 
 use anyhow::{bail, ensure};
 use assay_api::{DatasetContents, notary::RESULT_SCHEME};
@@ -46,11 +49,10 @@ pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
 }
 
 /// The files that one command has read so far, for one job or for the samples of a sheet.
-#[derive(Clone, Default)]
-pub(crate) struct FilesRead(Vec<(InputSummary, Place)>);
+#[derive(Default)]
+pub(crate) struct FilesRead(Mutex<Vec<(InputSummary, Place)>>);
 
 /// Where a file was read. Two names of one kind of place are two files, but nothing is known of a pipe or a web address.
-#[derive(Clone)]
 enum Place {
     Disk(InputFile),
     Store,
@@ -59,30 +61,23 @@ enum Place {
 
 impl FilesRead {
     /// Adds what was `read` of each of these files, or else of URLs. Datasets among the files are left to [`check_datasets`].
-    pub fn with(mut self, files: &[LocalFile], read: &[InputSummary]) -> Self {
-        for (at, summary) in read.iter().enumerate() {
-            let place = match files.get(at) {
-                Some(file) if file.dataset().is_some() => continue,
-                Some(file) if file.is_streamed() => Place::Store,
-                Some(file) if file.bytes.is_some() => Place::Disk(file.input_file().clone()),
-                None if [RESULT_SCHEME, "s3://"].iter().any(|it| summary.name.starts_with(it)) => {
-                    Place::Store
-                }
-                _ => Place::Unknown,
-            };
-            self.0.push((summary.clone(), place));
-        }
-        self
+    pub fn add(&self, files: &[LocalFile], read: &[InputSummary]) {
+        self.0.lock().unwrap().extend(placed(files, read));
     }
 
-    /// Adds what was read, and refuses it if it repeats any file. Distinct files may well have equal bytes, as the outputs of two
+    /// Adds files that an earlier command has read.
+    pub fn add_stored(&self, read: impl Iterator<Item = InputSummary>) {
+        self.0.lock().unwrap().extend(read.map(|summary| (summary, Place::Store)));
+    }
+
+    /// Adds what was read, unless it repeats any file. Distinct files may well have equal bytes, as the outputs of two
     /// tasks do, so those only draw a warning.
     pub fn check(
-        self,
+        &self,
         files: &[LocalFile],
         read: &[InputSummary],
         progress: &ProgressBar,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<()> {
         for archive in read {
             let distinct = BTreeSet::from_iter(&archive.fingerprints).len();
             let name = &archive.name;
@@ -91,23 +86,36 @@ impl FilesRead {
                 "a file within {name} is given more than once. {ADVICE}"
             );
         }
-        let (checked, all) = (self.0.len(), self.with(files, read));
+        let (mut checked, own) = (self.0.lock().unwrap(), placed(files, read));
+        let all = Vec::from_iter(checked.iter().chain(&own));
         let (mut seen, mut is_warned) = (SeenFiles::default(), false);
-        for (at, new @ (file, _)) in all.0.iter().enumerate() {
-            let Some((first, other)) = seen.add(at, file).filter(|_| at >= checked) else { continue };
+        for (at, &new @ (file, _)) in all.iter().enumerate() {
+            let Some((first, other)) = seen.add(at, file).filter(|_| at >= checked.len()) else { continue };
             let both = format!("{} and {}", other.name, file.name);
             let have =
                 if file.lacks_fingerprints() || other.lacks_fingerprints() { "seem to have" } else { "have" };
             ensure!(
-                are_twins(&all.0[first], new)?,
+                are_twins(all[first], new)?,
                 "{both} {have} reads in common, so one file is given more than once. {ADVICE}"
             );
             if !std::mem::replace(&mut is_warned, true) {
                 warn(progress, &format!("{both} have the same contents, and each is counted"));
             }
         }
-        Ok(all)
+        checked.extend(own);
+        Ok(())
     }
+}
+
+fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<(InputSummary, Place)> {
+    let place = |at: usize, summary: &InputSummary| match files.get(at) {
+        Some(file) if file.dataset().is_some() => None,
+        Some(file) if file.is_streamed() => Some(Place::Store),
+        Some(file) if file.bytes.is_some() => Some(Place::Disk(file.input_file().clone())),
+        None if [RESULT_SCHEME, "s3://"].iter().any(|it| summary.name.starts_with(it)) => Some(Place::Store),
+        _ => Some(Place::Unknown),
+    };
+    read.iter().enumerate().filter_map(|(at, summary)| Some((summary.clone(), place(at, summary)?))).collect()
 }
 
 /// Whether two files with the same records are known to be distinct, and neither is the other in another packing.

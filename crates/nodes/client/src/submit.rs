@@ -161,14 +161,14 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<(JobId, bool)> {
-        Box::pin(self.submit_among(request, &mut FilesRead::default(), catalog, progress)).await
+        Box::pin(self.submit_among(request, &FilesRead::default(), catalog, progress)).await
     }
 
     /// Likewise, for a job that must not repeat the files that the command has `read` for others. Its own are added to those.
     pub(crate) async fn submit_among(
         &self,
         request: &JobRequest,
-        read: &mut FilesRead,
+        read: &FilesRead,
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<(JobId, bool)> {
@@ -242,10 +242,7 @@ impl Client {
         let may_be_bad_transfer =
             pipes(&measured.samples()) > 0 || input.local_files().iter().any(LocalFile::is_streamed);
         match outcome {
-            Ok(all) => {
-                *read = all;
-                Ok((upload.id, upload.submitted_input.is_some()))
-            }
+            Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
             Err(error) if upload.submitted_input.is_some() => Err(error),
             Err(error) if is_malformed(&error) && !may_be_bad_transfer => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
@@ -258,8 +255,11 @@ impl Client {
 
     /// See [`check_stated_sound`].
     pub(crate) async fn check_doubted(&self, input: &str, is_stated: bool) -> Result<(), Error> {
-        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
-        Ok(check_stated_sound(input, is_stated, cluster.format)?)
+        Ok(check_stated_sound(input, is_stated, self.active_format().await?)?)
+    }
+
+    pub(crate) async fn active_format(&self) -> Result<u32, Error> {
+        Ok(self.get::<ClusterStatus>("/v1/cluster").await?.format)
     }
 
     /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are
@@ -349,7 +349,7 @@ impl Client {
         }
     }
 
-    /// Returns what was `read` before, with the job's own files.
+    /// Adds the job's own files to what was `read` before.
     async fn complete(
         &self,
         (request, read): (&JobRequest, &FilesRead),
@@ -358,7 +358,7 @@ impl Client {
         fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
-    ) -> anyhow::Result<FilesRead> {
+    ) -> anyhow::Result<()> {
         let JobRequest { plan, key, options, name, datasets, .. } = request;
         let declared_bases = request.room.declared_bytes.map(|bytes| bases(&[declared_sample(bytes)]));
         let samples = &if declared_bases.is_some() { UNKNOWN_SIZE.into() } else { request.samples(input) };
@@ -369,7 +369,8 @@ impl Client {
                 MeasuredInput::Files(files) => files,
                 MeasuredInput::Urls(_, found) => {
                     check_versions_known(found, key, upload.id)?;
-                    return Ok(read.clone().with(&[], &self.files_of_key(key).await?));
+                    read.add(&[], &self.files_of_key(key).await?);
+                    return Ok(());
                 }
             };
             let (names, inputs) = Cutter::start(program, files, cutting, options, progress).names().await?;
@@ -380,7 +381,8 @@ impl Client {
             if !is_same {
                 return Err(OtherInput { key: key.clone(), job: upload.id }.into());
             }
-            return Ok(read.clone().with(files, &inputs));
+            read.add(files, &inputs);
+            return Ok(());
         }
 
         let uploader = Uploader::new(self, upload, progress);
@@ -405,10 +407,9 @@ impl Client {
             }
             None => (saving.await?, None),
         };
-        let read = match options.allow_repeats {
-            true => FilesRead::default(),
-            false => read.clone().check(input.local_files(), &inputs, progress)?,
-        };
+        if !options.allow_repeats {
+            read.check(input.local_files(), &inputs, progress)?;
+        }
         let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
@@ -440,8 +441,7 @@ impl Client {
             program_files,
             name: name.clone(),
         };
-        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await?;
-        Ok(read)
+        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await
     }
 
     /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use assay_api::Dataset;
+use assay_dataflow::DatasetName;
 use bytesize::ByteSize;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -86,6 +87,11 @@ fn row(Dataset { id, bytes, owner, job, input, data_lost, .. }: &Dataset) -> Str
 /// The ID of `dataset:ID`.
 pub(super) fn id_in(name: &Path) -> Option<&str> {
     name.to_str()?.strip_prefix(SCHEME)
+}
+
+/// `dataset:ID`.
+pub(super) fn name_of(id: DatasetName) -> PathBuf {
+    format!("{SCHEME}{id}").into()
 }
 
 /// A dataset is part of a job's terms, which are settled before its sources are read. And no sample is made of one.

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use assay_api::DatasetContents;
 use assay_sandbox::{SampleSheet, StoredSide, UserPipeline, beside_sheet};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
 use crate::{
@@ -20,6 +21,9 @@ use crate::{
         is_url,
     },
 };
+
+/// A study has a dataset for each of thousands of samples.
+const LOOK_UPS_AT_ONCE: usize = 16;
 
 /// The files that each name stands for. As paths, `s3://b/x` and `s3://b/x/` would be one name.
 type Expansions = BTreeMap<OsString, Vec<PathBuf>>;
@@ -108,12 +112,17 @@ impl GivenInput {
         grid: &GridArgs,
         is_pipeline: bool,
     ) -> anyhow::Result<BTreeMap<PathBuf, LocalFile>> {
-        let (mut datasets, mut recut) = (Vec::new(), BTreeMap::new());
-        for (name, id) in self.names.iter().filter_map(|name| Some((name, dataset::id_in(name)?))) {
-            datasets.push((name.clone(), grid.connect()?.dataset(id).await?));
+        let mut recut = BTreeMap::new();
+        let named = Vec::from_iter(self.names.iter().filter_map(|name| Some((name, dataset::id_in(name)?))));
+        if named.is_empty() {
+            return Ok(recut);
         }
-        let Some((name, first)) = datasets.first() else { return Ok(recut) };
         let client = grid.connect()?;
+        let look_up =
+            async |(name, id): (&PathBuf, &str)| anyhow::Ok((name.clone(), client.dataset(id).await?));
+        let datasets: Vec<_> =
+            stream::iter(named).map(look_up).buffered(LOOK_UPS_AT_ONCE).try_collect().await?;
+        let (name, first) = &datasets[0];
         if let Some(sheet) = &mut self.sheet {
             let is_one = datasets.len() == 1 && first.dataset.includes.is_empty();
             ensure!(

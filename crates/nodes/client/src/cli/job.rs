@@ -165,7 +165,7 @@ pub(super) fn selection(patterns: &[String]) -> Result<Selection, UsageError> {
 }
 
 /// A bare number is in seconds.
-fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
+pub(super) fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 

@@ -4,6 +4,7 @@ use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{RemainingRisk, numeric_params};
+use assay_commitment::NodeId;
 use assay_dataflow::Risk;
 use assay_tidewater::Resources;
 use bytesize::ByteSize;
@@ -26,6 +27,7 @@ use crate::{
     origin::{Ancestry, Origin},
     repeats::FilesRead,
     staging::Staging,
+    study_folder::is_study,
     verify::KmerResultChecker,
     verify_selection,
 };
@@ -34,7 +36,7 @@ use crate::{
 pub enum Command {
     /// Check every byte of a fetched result against its root, and the signature on its receipt
     Verify {
-        /// The folder that `assay job fetch` or `assay result merge` wrote
+        /// The folder that `assay job fetch`, `assay study fetch` or `assay result merge` wrote
         dir: PathBuf,
         /// Require only these files: the patterns that `job fetch --only` was given
         #[arg(long, value_name = "PATTERN")]
@@ -70,6 +72,9 @@ pub enum Command {
 impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Verify { dir, only, output, pin, .. } if is_study(&dir) => {
+                super::study::verify(&dir, &selection(&only)?, &pin, output)
+            }
             Self::Verify { dir, only, unsigned, output, pin } => match Origin::read(&dir)? {
                 Some(origin) => verify_unsigned(&dir, &origin, unsigned || pin.grid_key()?.is_none(), output),
                 None => check(dir, &selection(&only)?, &pin, output),
@@ -98,12 +103,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
         eprintln!("warning: {path:?} is not part of the result, and was not checked");
     }
     let signed = &verified.receipt;
-    if pinned.is_none() {
-        eprintln!(
-            "warning: no grid key is pinned, and anybody can sign a receipt with a key of their own.\n\
-             Get the grid's key from its operator, and pass --grid-key or set ASSAY_GRID_KEY."
-        );
-    }
+    warn_if_unpinned(pinned);
     let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.grid_key);
     let verdict = json!({
         "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.shown_risk(),
@@ -115,6 +115,15 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
         "files": verified.files, "complete": verified.files == signed.files.len(),
     });
     output.print(&verdict, show::receipt(&verified))
+}
+
+pub(super) fn warn_if_unpinned(pinned: Option<NodeId>) {
+    if pinned.is_none() {
+        eprintln!(
+            "warning: no grid key is pinned, and anybody can sign a receipt with a key of their own.\n\
+             Get the grid's key from its operator, and pass --grid-key or set ASSAY_GRID_KEY."
+        );
+    }
 }
 
 #[derive(clap::Args)]

@@ -1,5 +1,7 @@
 //! `assay job submit`.
 
+mod lanes;
+mod sample_key;
 mod samples;
 
 use std::path::PathBuf;
@@ -18,7 +20,7 @@ use super::{
     output::{Printer, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, SheetArgs},
     risk::{Inherited, RiskArgs},
-    show,
+    show, study,
     submit_args::{CommandArgs, KmerArgs, ReadArgs, parse_name},
     wait::{ensure_finalized, wait},
 };
@@ -34,11 +36,13 @@ FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Eac
   -                  the standard input
   @LIST              the names in the file LIST, one a line
   dataset:ID         an input that an earlier job has kept
+  study:STUDY        the inputs that a study has kept: the newest version of each sample
   job:ID/PATH        a file or folder of an earlier job's result
   s3://BUCKET/KEY    objects in a bucket; KEY may have * or ?, or end in / for a whole folder
   https://HOST/PATH  a file on an archive that the operator allows";
 const SAMPLES_HELP: &str = "In place of FILES: a table with the columns sample, file and perhaps mate. Each sample's k-mers are \
-counted in a job of its own, and running the command again makes no second one. A pipeline gets all samples in one job";
+counted in a job of its own, and running the command again makes no second one. With --name, they make a study or are added to it. \
+study:STUDY counts another study's kept inputs, as at another k. A pipeline gets all samples in one job";
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
 
@@ -50,7 +54,7 @@ pub struct Submit {
     files: Vec<PathBuf>,
     #[command(flatten)]
     commands: CommandArgs,
-    /// What to call the job. Other users see it, and so do the volunteers who work on it
+    /// What to call the job, or the study. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
     name: Option<String>,
     /// After printing the id, wait for the job to end: exit 0 if it is finalized, 1 if it failed. With --json, print its last status instead
@@ -62,6 +66,9 @@ pub struct Submit {
     pipeline: PipelineFile,
     #[command(flatten)]
     sheet: SheetArgs,
+    /// If the study has a sample of the sheet already, count only the files that the sheet lists. Otherwise they are further lanes
+    #[arg(long, requires_all = ["samples", "name"], conflicts_with = "pipeline")]
+    replace: bool,
     #[command(flatten)]
     risk_args: RiskArgs,
     /// Any text. Submitting again with the same key resumes the upload, or finds its job for as long as the grid has that
@@ -92,6 +99,15 @@ struct Identity {
     resume: String,
     /// The checksums of its files, if it is one sample of a sheet.
     stated: StatedChecksums,
+    keep_input: bool,
+}
+
+/// What all jobs of a command share.
+struct Session<'a> {
+    grid: &'a GridArgs,
+    client: Client,
+    catalog: &'a dyn Catalog,
+    read: FilesRead,
 }
 
 impl Submit {
@@ -101,26 +117,23 @@ impl Submit {
         output: Printer,
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
-        if let Some(sheet) = self.sheet.samples.as_ref().filter(|_| self.pipeline.pipeline.is_none()) {
-            if !self.files.is_empty() {
-                return Err(UsageError(SheetArgs::NO_FILES.into()).into());
-            }
-            return self.count_each_sample(sheet, grid, output, catalog).await;
+        let sheet = self.sheet.samples.as_ref().filter(|_| self.pipeline.pipeline.is_none());
+        if sheet.is_some() && !self.files.is_empty() {
+            return Err(UsageError(SheetArgs::NO_FILES.into()).into());
+        }
+        let planner = self.kmer_planner()?;
+        let session = Session { grid, client: grid.connect()?, catalog, read: FilesRead::default() };
+        if let Some(sheet) = sheet {
+            return Box::pin(self.count_each_sample(sheet, &session, output)).await;
         }
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let identity = Identity { key, name: self.name.clone(), resume, stated: Default::default() };
-        let (client, id, is_earlier) = self
-            .upload(
-                grid,
-                catalog,
-                self.kmer_planner()?,
-                &self.sheet,
-                &self.files,
-                (identity, &mut FilesRead::default()),
-            )
-            .await?;
+        let (name, keep_input) = (self.name.clone(), self.room.options().keep_input);
+        let identity = Identity { key, name, resume, stated: Default::default(), keep_input };
+        let files = study::expand(&session.client, &self.files).await?;
+        let (id, is_earlier) = self.upload(&session, planner, &self.sheet, &files, identity).await?;
+        let client = session.client;
         if is_earlier {
             eprintln!("{}", fate_of_earlier(&client, id).await);
         } else if self.wait {
@@ -137,21 +150,19 @@ impl Submit {
     /// Returns once the job is acknowledged, and says whether its key had made it earlier.
     async fn upload(
         &self,
-        grid: &GridArgs,
-        catalog: &dyn Catalog,
+        Session { grid, client, catalog, read }: &Session<'_>,
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
-        (Identity { key, name, resume, mut stated }, read): (Identity, &mut FilesRead),
-    ) -> anyhow::Result<(Client, JobId, bool)> {
+        Identity { key, name, resume, mut stated, keep_input }: Identity,
+    ) -> anyhow::Result<(JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
         let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
         stated.append(&mut given.stated);
-        let client = grid.connect()?;
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();
-        let inherited = Inherited::ask(&client, given.all_names(&input), recorded, user.as_ref()).await?;
+        let inherited = Inherited::ask(client, given.all_names(&input), recorded, user.as_ref()).await?;
         let user = user.map(|user| self.risk_args.allow_for(&inherited, user)).transpose()?;
         let inherited = inherited.quote(user.as_ref().map(|user| user.draft.proof_terms()));
         let plan: Box<dyn JobPlanner> = match user {
@@ -169,7 +180,11 @@ impl Submit {
                 plan,
                 input,
                 datasets: given.included,
-                room: RoomOptions { assume_sound: self.sound.assume_sound, ..self.room.options() },
+                room: RoomOptions {
+                    keep_input,
+                    assume_sound: self.sound.assume_sound,
+                    ..self.room.options()
+                },
                 key,
                 options: ReadOptions { stated, ..self.read_args.options() },
                 name,
@@ -177,7 +192,7 @@ impl Submit {
             bytes_bar("uploading"),
         );
         let submitted =
-            interruptible(Box::pin(client.submit_among(&request, read, catalog, &bar)), &resume).await;
+            interruptible(Box::pin(client.submit_among(&request, read, *catalog, &bar)), &resume).await;
         bar.finish_and_clear();
         let (id, is_earlier) = submitted.map_err(|error| match error.downcast_ref() {
             Some(UnfinishedUpload { id, .. }) => anyhow!(
@@ -187,7 +202,7 @@ impl Submit {
             None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
             None => error,
         })?;
-        Ok((client, id, is_earlier))
+        Ok((id, is_earlier))
     }
 
     fn kmer_planner(&self) -> Result<TidewaterPlanner, UsageError> {

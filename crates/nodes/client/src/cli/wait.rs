@@ -37,7 +37,7 @@ pub(crate) async fn last_look(client: &Client, job: &str) -> anyhow::Result<JobS
         Err(Error::Unavailable(_)) => "may not have ended, but the grid does not answer",
         Err(error) => return Err(error.into()),
     };
-    Err(TimedOut { job: job.into(), state }.into())
+    Err(TimedOut { kind: "job", name: job.into(), state }.into())
 }
 
 /// The error that a command ends with if the job that it waited for has no result.

@@ -27,6 +27,16 @@ impl Client {
         self.get(&format!("{}?to_change={to_change}&files={files}", path_of(text)?)).await
     }
 
+    /// The caller's own study of exactly this name, with each sample's files.
+    pub(crate) async fn own_study(&self, name: &str) -> Result<Option<StudyStatus>, Error> {
+        match self.study_with(name, StudyQuery { to_change: true, files: true }).await {
+            Err(Error::Refused(problem)) if matches!(problem.cause, Cause::NotFound | Cause::Forbidden) => {
+                Ok(None)
+            }
+            found => Ok(Some(found?).filter(|study| study.summary.name == name)),
+        }
+    }
+
     /// A study's manifest, with its signature checked.
     pub async fn signed_study(&self, text: &str, pinned: Option<NodeId>) -> anyhow::Result<SignedStudy> {
         let path = format!("{}/manifest", path_of(text)?);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_api::{Admission, Cause};
 use assay_dataflow::{DatasetName, JobId};
-use assay_ledger::{Action, INCLUDED_MAX, Ledger, UPLOAD_NOTE_PERIOD};
+use assay_ledger::{Action, Ledger, UPLOAD_NOTE_PERIOD};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -33,7 +33,7 @@ pub async fn issue(State(shared): Api, submitter: Submitter, Path(id): Path<Stri
 pub(super) async fn renew_while_waiting(shared: &Shared, submitter: &Submitter, names: &[DatasetName]) {
     let jobs = BTreeSet::from_iter(names)
         .into_iter()
-        .take(INCLUDED_MAX)
+        .take(submitter.ledger.included_max())
         .filter_map(|name| Some(find_own(submitter, &name.to_string()).ok()?.job));
     let due = Vec::from_iter(
         jobs.filter(|&job| is_due_for_renewal(&submitter.ledger, job)).map(Action::KeepUpload),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_api::{Cause, Dataset, DatasetContents, JobInput, Problem, Room};
 use assay_dataflow::{DatasetName, ProgramRef};
-use assay_ledger::{Action, ClosedInput, INCLUDED_MAX, Job, KeptInput, Ledger};
+use assay_ledger::{Action, ClosedInput, Job, KeptInput, Ledger};
 use assay_program::{Catalog, InputUse};
 use axum::{
     Json,
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::shared::{Shared, unix_time};
 
-/// About 300 kB of a list, if each includes as many others as it may.
+/// About 300 kB of a list, if each includes a thousand others.
 const DATASETS_AT_ONCE: usize = 16;
 
 /// List the inputs that are kept.
@@ -109,11 +109,11 @@ pub(super) fn check_readable(
     reader: &ProgramRef,
     catalog: &dyn Catalog,
 ) -> Result<(), Problem> {
-    let mut inputs = Vec::new();
+    let (mut inputs, most) = (Vec::new(), submitter.ledger.included_max());
     for name in names {
         inputs.extend(with_included(&submitter.ledger, find_own(submitter, &name.to_string())?));
-        if inputs.len() > INCLUDED_MAX {
-            return Err(Cause::Invalid.because(format!("a job can read {INCLUDED_MAX} datasets at most")));
+        if inputs.len() > most {
+            return Err(Cause::Invalid.because(format!("a job can read {most} datasets at most")));
         }
     }
     check_packing(inputs, false, reader, catalog)

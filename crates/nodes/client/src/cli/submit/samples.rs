@@ -1,63 +1,71 @@
-//! `assay job submit --samples` for the k-mer job: one job for each sample of a sheet.
+//! `assay job submit --samples` for the k-mer job: one job for each sample of a sheet, and with `--name` a study of them.
 //!
-//! Each job's idempotency key follows from its sample. So running the command again, also with a longer sheet, finds the
-//! jobs that were made, and makes only the others. The key has neither the order of a sample's rows nor the folders of its files.
+//! A sample that cannot be submitted holds up no other. The study is changed once, at the end, so that a sheet makes one version.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use assay_api::{Acknowledged, Cause, KeyUse, signed_url::without_signature};
-use assay_commitment::Hash;
+use assay_api::{Acknowledged, NewSample, NewStudy, SampleStatus, StudyAmendment, StudyId};
 use assay_dataflow::JobId;
-use assay_program::Catalog;
 use assay_sandbox::SampleSheet;
-use assay_tidewater::Params;
+use futures::{StreamExt, stream};
 use serde::Serialize;
 
-use super::{Identity, Submit};
+use super::{
+    Session, Submit,
+    lanes::{self, Step},
+    sample_key::SampleRequest,
+};
 use crate::{
-    Client, Error, InputSource, JobPlanner, TidewaterPlanner,
+    Client, InputSource,
     cli::{
-        connect::GridArgs,
-        dataset,
+        UsageError, dataset,
         given::{GivenInput, expand_cells},
-        output::{Printer, unless_reader_left},
-        pipeline::SheetArgs,
-        show,
+        output::{Printer, count, interruptible, unless_reader_left},
+        show, study,
         submit_args::parse_name,
         wait::{ensure_finalized, wait},
     },
-    input::{is_result, is_url},
-    keys::OtherInput,
+    input::{StatedChecksums, is_result, is_url},
     measured_input::MeasuredInput,
-    repeats::{self, FilesRead},
-    submit::{is_conflict, is_malformed},
+    repeats,
 };
 
-const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
+pub(super) const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
+/// The first format that has studies.
+const FORMAT_WITH_STUDIES: u32 = 8;
+/// How many samples' files are compared with their study's at once.
+const CHECKS_AT_ONCE: usize = 8;
 
-/// A sample's key is in use, and the grid cannot tell that this is the same request. That must not hold up the other samples.
-#[derive(Debug, thiserror::Error)]
-enum KeyInUse {
-    #[error("it was submitted before")]
-    Job,
-    #[error(
-        "it has an unfinished upload, and no job. To begin anew, run `assay job delete {0}` and then this command. It cannot be resumed"
-    )]
-    Upload(JobId),
+/// One sample of a sheet.
+struct Row {
+    sample: String,
+    fields: BTreeMap<String, String>,
+    /// The job that it has in the study.
+    earlier: Option<JobId>,
+    work: anyhow::Result<Work>,
 }
 
-impl KeyInUse {
-    async fn by(client: &Client, id: JobId) -> Result<Self, Error> {
-        match client.status(id).await {
-            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => Ok(Self::Upload(id)),
-            status => status.map(|_| Self::Job),
-        }
-    }
+enum Work {
+    /// It has all its reads in this job.
+    Done(JobId),
+    Count(SampleRequest, Option<InputSource>),
 }
+
+/// What a sheet says of one sample.
+struct Listed {
+    sample: String,
+    fields: BTreeMap<String, String>,
+    files: anyhow::Result<Vec<PathBuf>>,
+    stated: StatedChecksums,
+}
+
+/// The samples that a study has before the sheet is added, by name.
+type Earlier = BTreeMap<String, SampleStatus>;
 
 #[derive(Serialize)]
 struct SampleJob<'a, T> {
@@ -70,37 +78,32 @@ impl Submit {
     pub(super) async fn count_each_sample(
         &self,
         path: &Path,
-        grid: &GridArgs,
+        session: &Session<'_>,
         output: Printer,
-        catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
-        let sheet = SampleSheet::read(path)?;
-        self.kmer_planner()?;
-        let names =
-            sheet.samples().map(|(sample, _)| self.job_name(sample)).collect::<anyhow::Result<Vec<_>>>()?;
-        let inputs =
-            self.check_files((&sheet, path), grid).await.with_context(|| path.display().to_string())?;
-        let (mut jobs, mut doubted, mut read) = (Vec::new(), Vec::new(), FilesRead::default());
-        for (((sample, files), name), input) in sheet.samples().zip(names).zip(inputs) {
-            let upload =
-                self.count_sample(grid, catalog, &name, (path, files, &sheet), (&input, &mut read)).await;
-            let (client, id, is_earlier) = match upload.with_context(|| format!("sample {sample}")) {
-                Err(refusal) if refusal.is::<KeyInUse>() => {
-                    doubted.push(format!("{refusal:#}"));
-                    continue;
-                }
-                upload => upload?,
-            };
-            let failure = if is_earlier { client.status(id).await?.failure } else { None };
-            match failure {
-                Some(why) => eprintln!(
-                    "warning: {sample} has job {id}, which {}\nTo count it anew, run `assay job delete {id}` and then this command.",
-                    show::failure(&why)
-                ),
-                None if is_earlier => eprintln!("{sample} already has job {id}."),
-                None => eprintln!("{sample} is job {id}."),
-            }
-            jobs.push((sample, id));
+        let (client, params) = (&session.client, serde_json::to_string(&self.kmer_planner()?.params)?);
+        let listed = match study::named_by(path) {
+            Some(study) => self.kept_samples(client, study).await?,
+            None => read_sheet(path)?,
+        };
+        listed.iter().try_for_each(|it| self.job_name(&it.sample).map(drop))?;
+        let earlier = self.earlier_samples(client).await?;
+        let rows = self.check_files(session, listed, earlier.as_ref()).await;
+        let mut rows = rows.with_context(|| path.display().to_string())?;
+        let study = match self.name.clone().filter(|_| earlier.is_some()) {
+            Some(name) => Some(client.open_study(&NewStudy { name, params: params.clone() }).await?),
+            None => None,
+        };
+        self.note_earlier_files(session, &rows, earlier.unwrap_or_default());
+
+        let stop = interruptible(self.count_rows(session, &mut rows), RESUME).await.err();
+        let jobs = Vec::from_iter(rows.iter().filter_map(|row| match row.work {
+            Ok(Work::Done(id)) => Some((row.sample.as_str(), id)),
+            _ => None,
+        }));
+        if let Some(id) = study {
+            let added = add_to_study(client, id, params, &rows).await;
+            added.with_context(|| format!("the samples were not added to the study. {RESUME}"))?;
         }
         if !output.json {
             let lines: String = jobs.iter().map(|(sample, id)| format!("{sample}\t{id}\n")).collect();
@@ -109,20 +112,216 @@ impl Submit {
             let row = |&(sample, id)| SampleJob { sample, job: Acknowledged { id } };
             output.print(&Vec::from_iter(jobs.iter().map(row)), "")?;
         }
-        doubted.iter().for_each(|refusal| eprintln!("{refusal}"));
-        if self.wait {
-            wait_for_all(grid, &jobs, output).await?;
+        let refusal = |row: &Row| Some(format!("sample {}: {:#}", row.sample, row.work.as_ref().err()?));
+        let mut refusals = Vec::from_iter(rows.iter().filter_map(refusal));
+        if let Some(stop) = stop {
+            let left = count((rows.len() - jobs.len() - refusals.len()) as u64, "sample");
+            refusals.push(format!("{stop:#}\nThe sheet was left with {left} still to submit."));
+            bail!(refusals.join("\n"));
         }
-        ensure!(doubted.is_empty(), "the samples above were refused. Every other has its job");
+        if !refusals.is_empty() {
+            refusals.push(format!(
+                "{} of {} could not be submitted. Every other has its job",
+                refusals.len(),
+                count(rows.len() as u64, "sample")
+            ));
+        }
+        if self.wait {
+            refusals.extend(wait_for_all(client, &jobs, output).await?);
+        }
+        ensure!(refusals.is_empty(), refusals.join("\n"));
         Ok(())
     }
 
-    /// Refuses, before anything is uploaded, what would stop a later sample or spoil a comparison. Returns each sample's input.
+    /// The samples of another study, each as the input that it has kept.
+    async fn kept_samples(&self, client: &Client, study: &str) -> anyhow::Result<Vec<Listed>> {
+        if self.name.is_none() {
+            return Err(UsageError("give the new study a --name".into()).into());
+        }
+        let listed = |sample: SampleStatus| Listed {
+            files: study::kept_input(&sample).map(|kept| vec![dataset::name_of(kept)]),
+            sample: sample.name,
+            fields: sample.fields,
+            stated: Default::default(),
+        };
+        Ok(client.study(study).await?.samples.into_iter().map(listed).collect())
+    }
+
+    /// `None` if the sheet makes no study.
+    async fn earlier_samples(&self, client: &Client) -> anyhow::Result<Option<Earlier>> {
+        let Some(name) = &self.name else { return Ok(None) };
+        if client.active_format().await? < FORMAT_WITH_STUDIES {
+            eprintln!(
+                "warning: this grid has studies only after `assay cluster activate`. Each sample gets its job now, and the same \
+                 command will make a study of them then."
+            );
+            return Ok(None);
+        }
+        let study = client.own_study(name).await?;
+        let samples = study.into_iter().flat_map(|study| study.samples);
+        Ok(Some(samples.map(|sample| (sample.name.clone(), sample)).collect()))
+    }
+
+    /// Finds out, before anything is uploaded, what each sample needs, and refuses what would spoil a comparison. A study lists the
+    /// samples that it lacks. Without one, a file that cannot be read refuses the whole sheet.
     async fn check_files(
         &self,
-        (sheet, path): (&SampleSheet, &Path),
-        grid: &GridArgs,
-    ) -> anyhow::Result<Vec<InputSource>> {
+        session: &Session<'_>,
+        listed: Vec<Listed>,
+        study: Option<&Earlier>,
+    ) -> anyhow::Result<Vec<Row>> {
+        let row = async |listed: Listed| {
+            let earlier = study.and_then(|study| study.get(&listed.sample));
+            let Listed { sample, fields, files, stated } = listed;
+            let work = async {
+                let (name, keep_input) = (self.job_name(&sample)?, self.room.options().keep_input);
+                let is_in_study = study.is_some();
+                let request = SampleRequest {
+                    name,
+                    files: files?,
+                    stated,
+                    keep_input,
+                    has_contents: false,
+                    is_in_study,
+                };
+                self.work_for(session, request, earlier).await
+            };
+            Row { work: work.await, earlier: earlier.and_then(|it| it.job), sample, fields }
+        };
+        let mut rows: Vec<_> = stream::iter(listed).map(row).buffered(CHECKS_AT_ONCE).collect().await;
+        if let Some(at) = rows.iter().position(|row| row.work.is_err())
+            && (study.is_none() || rows.iter().all(|row| row.work.is_err()))
+        {
+            let Row { sample, work, .. } = rows.swap_remove(at);
+            work.with_context(|| format!("sample {sample}"))?;
+        }
+        let (mut local, mut urls) = (Vec::new(), Vec::new());
+        for row in &rows {
+            let Ok(Work::Count(request, Some(input))) = &row.work else { continue };
+            let remote = request.files.iter().filter(|name| is_url(name) || is_result(name));
+            urls.extend(remote.map(|name| name.display().to_string()));
+            local.extend(input.local_files().iter().filter(|file| !file.is_streamed()).cloned());
+        }
+        self.read_args.repeats.check(&local)?;
+        ensure!(
+            local.iter().filter(|file| file.input_file().name == "-").count() < 2,
+            "the standard input can be read only once"
+        );
+        if !urls.is_empty() {
+            match session.client.measure(&urls).await {
+                Ok(_) if self.read_args.repeats.allow_repeats => {}
+                Ok(measured) => repeats::check_names(&MeasuredInput::Urls(&urls, measured))?,
+                // Its own sample will fail.
+                Err(_) if study.is_some() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn work_for(
+        &self,
+        session: &Session<'_>,
+        mut request: SampleRequest,
+        earlier: Option<&SampleStatus>,
+    ) -> anyhow::Result<Work> {
+        let is_recount = request.files.iter().any(|name| dataset::id_in(name).is_some());
+        if let Some(earlier) = earlier.filter(|it| !it.files.is_empty() && !is_recount) {
+            let step = match self.replace {
+                true => Step::CountSheet,
+                false => {
+                    lanes::next_step(&session.client, earlier, &request.files, request.keep_input).await?
+                }
+            };
+            request.keep_input |= earlier.dataset.is_some();
+            match (step, earlier.job) {
+                (Step::Keep, Some(job)) => return Ok(Work::Done(job)),
+                (Step::Compare, Some(job)) if !self.has_key(&session.client, &request).await? => {
+                    return Ok(Work::Done(job));
+                }
+                (Step::CountKept(files), _) => {
+                    request.stated.retain(|file, _| files.contains(file));
+                    request.files = files;
+                }
+                _ => {}
+            }
+        }
+        let names =
+            Vec::from_iter(request.files.iter().filter(|name| dataset::id_in(name).is_none()).cloned());
+        if names.is_empty() {
+            return Ok(Work::Count(request, None));
+        }
+        let input = GivenInput::of_files(&names)?.inspect(session.grid, None).await?;
+        request.has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
+        Ok(Work::Count(request, Some(input)))
+    }
+
+    /// A new sample must not repeat the files of one that stays.
+    fn note_earlier_files(&self, session: &Session, rows: &[Row], mut earlier: Earlier) {
+        let has_kept = earlier.values().any(|sample| sample.dataset.is_some());
+        let mut unkept = 0;
+        for row in rows {
+            if let Ok(Work::Count(request, input)) = &row.work {
+                earlier.remove(&row.sample);
+                unkept += u64::from(input.is_some() && !request.keep_input);
+            }
+        }
+        if has_kept && unkept > 0 {
+            eprintln!(
+                "warning: the study has kept reads, but without --keep-input those of {} will not be.",
+                count(unkept, "sample")
+            );
+        }
+        session.read.add_stored(earlier.into_values().flat_map(|sample| sample.files));
+    }
+
+    /// Fails only if the grid would take no other sample either.
+    async fn count_rows(&self, session: &Session<'_>, rows: &mut [Row]) -> anyhow::Result<()> {
+        for row in rows {
+            self.count_row(session, row).await?;
+        }
+        Ok(())
+    }
+
+    async fn count_row(&self, session: &Session<'_>, row: &mut Row) -> anyhow::Result<()> {
+        let (sample, client) = (&row.sample, &session.client);
+        let Ok(Work::Count(request, _)) = &row.work else { return Ok(()) };
+        let (id, is_earlier) = match self.count_sample(session, request).await {
+            Ok(counted) => counted,
+            Err(refusal) if client.fleet().await.is_err() => {
+                return Err(refusal.context(format!("sample {sample}")));
+            }
+            Err(refusal) => {
+                eprintln!("{sample} cannot be submitted. The reason follows at the end.");
+                row.work = Err(refusal);
+                return Ok(());
+            }
+        };
+        row.work = Ok(Work::Done(id));
+        let failure = if is_earlier { client.status(id).await?.failure } else { None };
+        match (failure, row.earlier.filter(|&earlier| earlier != id)) {
+            (Some(why), _) => eprintln!(
+                "warning: {sample} has job {id}, which {}\nTo count it anew, run `assay job delete {id}` and then this command.",
+                show::failure(&why)
+            ),
+            (None, Some(earlier)) => {
+                eprintln!("{sample} has a new version: job {id} takes the place of {earlier}.")
+            }
+            (None, None) if is_earlier => eprintln!("{sample} already has job {id}."),
+            (None, None) => eprintln!("{sample} is job {id}."),
+        }
+        Ok(())
+    }
+
+    fn job_name(&self, sample: &str) -> anyhow::Result<String> {
+        let name = self.name.as_ref().map_or(sample.into(), |prefix| format!("{prefix}-{sample}"));
+        parse_name(&name).map_err(|why| anyhow!("\"{name}\" cannot be a job's name: {why}"))
+    }
+}
+
+fn read_sheet(path: &Path) -> anyhow::Result<Vec<Listed>> {
+    let sheet = SampleSheet::read(path)?;
+    let check = || {
         ensure!(!sheet.files().is_empty(), "it needs a column \"file\"");
         if let Some((column, file)) = sheet.unread_files().next() {
             bail!(
@@ -130,119 +329,59 @@ impl Submit {
                 file.display()
             );
         }
-        let (mut inputs, mut local, mut urls) = (Vec::new(), Vec::new(), Vec::new());
-        for (_, files) in sheet.samples() {
-            let mut given = GivenInput::of_files(&expand_cells(path, files)?)?;
-            dataset::refuse_among(&given.names)?;
-            let input = given.inspect(grid, None).await?;
-            for name in given.names {
-                if is_url(&name) || is_result(&name) {
-                    urls.push(name.display().to_string())
-                } else {
-                    local.push(name)
-                }
-            }
-            inputs.push(input);
-        }
-        self.read_args.repeats.check(InputSource::inspect(&local)?.local_files())?;
-        if !urls.is_empty() {
-            let measured = grid.connect()?.measure(&urls).await?;
-            if !self.read_args.repeats.allow_repeats {
-                repeats::check_names(&MeasuredInput::Urls(&urls, measured))?;
-            }
-        }
-        Ok(inputs)
-    }
-
-    fn job_name(&self, sample: &str) -> anyhow::Result<String> {
-        let name = self.name.as_ref().map_or(sample.into(), |prefix| format!("{prefix}-{sample}"));
-        parse_name(&name).map_err(|why| anyhow!("\"{name}\" cannot be a job's name: {why}"))
-    }
-
-    /// A sample's key has its files' names and sizes. If other local files have taken that, a second has their whole paths.
-    async fn count_sample(
-        &self,
-        grid: &GridArgs,
-        catalog: &dyn Catalog,
-        name: &str,
-        (sheet, cells, parsed): (&Path, &[PathBuf], &SampleSheet),
-        (input, read): (&InputSource, &mut FilesRead),
-    ) -> anyhow::Result<(Client, JobId, bool)> {
-        let (client, planner) = (grid.connect()?, self.kmer_planner()?);
-        // A job that was not told the encoding of its qualities has read Phred+33, so saying that makes no other job.
-        let quality_offset = planner.params.quality_offset.filter(|&offset| offset != 33);
-        let params = Params { quality_offset, ..planner.params };
-        let mut files = expand_cells(sheet, cells)?;
-        files.sort_by_cached_key(|file| (describe_without_folder(file), describe(file)));
-        let names = Vec::from_iter(files.iter().map(|file| describe_without_folder(file)));
-        let paths = Vec::from_iter(files.iter().map(|file| describe(file)));
-        let by_names = Hash::of_value("assay sample in any folder", &(&self.key, name, names, params));
-        let by_paths = Hash::of_value("assay sample", &(&self.key, name, paths, params, planner.choices()));
-        let has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
-
-        let mut key =
-            if client.key_use(&by_paths.to_string()).await?.is_some() { by_paths } else { by_names };
-        loop {
-            let params =
-                match client.key_use(&key.to_string()).await?.filter(|it| it.submitted_input.is_some()) {
-                    Some(job) => Params::from_json(&job.draft.program.params)?,
-                    None => planner.params,
-                };
-            let identity = Identity {
-                key: key.to_string(),
-                name: Some(name.into()),
-                resume: RESUME.into(),
-                stated: parsed.checksums_of(cells),
-            };
-            let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs { samples: None });
-            let upload = self.upload(grid, catalog, plan, &no_sheet, &files, (identity, read));
-            let refusal = match Box::pin(upload).await {
-                Err(refusal) => refusal,
-                found => return found,
-            };
-            // The job's own files could be read without the encoding that is stated now.
-            let has_other_reads =
-                refusal.is::<OtherInput>() || is_malformed(&refusal) && params != planner.params;
-            if has_other_reads && has_contents && key == by_names {
-                eprintln!("warning: a job called {name} has other reads, so this is a second of that name.");
-                key = by_paths;
-            } else if (has_other_reads || is_conflict(&refusal))
-                && let Some(KeyUse { id, .. }) = client.key_use(&key.to_string()).await?
-            {
-                return Err(refusal.context(KeyInUse::by(&client, id).await?));
-            } else {
-                return Err(refusal);
-            }
-        }
-    }
+        dataset::refuse_among(&sheet.files())
+    };
+    check().with_context(|| path.display().to_string())?;
+    let listed = |(sample, cells): (&str, &[PathBuf])| Listed {
+        sample: sample.into(),
+        fields: sheet.fields(sample),
+        files: expand_cells(path, cells).and_then(|files| dataset::refuse_among(&files).map(|()| files)),
+        stated: sheet.checksums_of(cells),
+    };
+    Ok(sheet.samples().map(listed).collect())
 }
 
-/// A file's name and size. They are the same from any working folder, and with any fresh signature on a URL.
-fn describe(file: &Path) -> (String, Option<u64>) {
-    let path = file.canonicalize().unwrap_or_else(|_| file.into());
-    (without_signature(&path.to_string_lossy()), path.metadata().ok().map(|found| found.len()))
+async fn add_to_study(client: &Client, id: StudyId, params: String, rows: &[Row]) -> anyhow::Result<()> {
+    let sample = |Row { sample, fields, earlier, work }: &Row| {
+        let (job, problem) = match work {
+            // A sample that stays as it is must not undo another command's change to it.
+            Ok(Work::Done(job)) => (Some(*job).filter(|job| Some(*job) != *earlier), None),
+            Ok(Work::Count(..)) => (None, Some("the command was stopped before its upload".into())),
+            Err(why) => {
+                let why = format!("{why:#}").replace(char::is_control, " ");
+                (None, Some(why[..why.floor_char_boundary(NewSample::PROBLEM_BYTES_MAX)].into()))
+            }
+        };
+        NewSample {
+            name: sample.clone(),
+            fields: fields.clone(),
+            job,
+            replaces: *earlier,
+            problem,
+            remove: false,
+        }
+    };
+    let summary = client
+        .amend_study(id, &StudyAmendment { params, samples: rows.iter().map(sample).collect() })
+        .await?;
+    eprintln!("{}", study::headline(&summary));
+    Ok(())
 }
 
-fn describe_without_folder(file: &Path) -> (String, Option<u64>) {
-    match (file.file_name(), file.metadata()) {
-        (Some(name), Ok(found)) if found.is_file() => (name.to_string_lossy().into(), Some(found.len())),
-        _ => describe(file),
-    }
-}
-
-/// One sample's failure does not end the wait for the others.
-async fn wait_for_all(grid: &GridArgs, jobs: &[(&str, JobId)], output: Printer) -> anyhow::Result<()> {
-    let client = grid.connect()?;
+/// One sample's failure does not end the wait for the others. Returns what to say of each that failed.
+async fn wait_for_all(
+    client: &Client,
+    jobs: &[(&str, JobId)],
+    output: Printer,
+) -> anyhow::Result<Vec<String>> {
     let mut ended = Vec::new();
     for &(sample, id) in jobs {
-        ended.push(SampleJob { sample, job: wait(&client, &id.to_string()).await? });
+        ended.push(SampleJob { sample, job: wait(client, &id.to_string()).await? });
     }
     if output.json {
         output.print(&ended, "")?;
     }
     let failure =
         |it: &SampleJob<_>| ensure_finalized(&it.job).err().map(|why| format!("sample {}: {why}", it.sample));
-    let failures: Vec<_> = ended.iter().filter_map(failure).collect();
-    ensure!(failures.is_empty(), failures.join("\n"));
-    Ok(())
+    Ok(ended.iter().filter_map(failure).collect())
 }
