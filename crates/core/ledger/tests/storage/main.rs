@@ -12,6 +12,7 @@ mod orders;
 mod queue;
 mod room;
 mod statuses;
+mod studies;
 mod unpacked;
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};

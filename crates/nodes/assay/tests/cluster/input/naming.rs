@@ -9,6 +9,7 @@ mod repeats;
 mod seeded;
 mod sheets;
 mod streaming;
+mod studies;
 mod trimming;
 
 use std::{process::Command, time::Duration};

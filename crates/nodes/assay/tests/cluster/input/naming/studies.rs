@@ -1,0 +1,204 @@
+//! Sheets that make a study, or add to one.
+
+use serde_json::Value;
+
+use super::*;
+
+impl Scene {
+    /// Adds these rows to the study "march". Returns what the command said, and whether it succeeded.
+    fn add(&self, rows: &str, flags: &str) -> (String, bool) {
+        self.write("sheet.csv", &format!("sample,file,site\n{}\n", rows.replace(' ', "\n")));
+        let submit =
+            format!("assay job submit --wait --min-count 1 --name march --samples sheet.csv {flags}");
+        let ended = self.bash(&submit).output().unwrap();
+        (String::from_utf8_lossy(&ended.stderr).into(), ended.status.success())
+    }
+
+    #[track_caller]
+    fn added(&self, rows: &str, flags: &str) {
+        let (said, has_succeeded) = self.add(rows, flags);
+        assert!(has_succeeded, "{said}");
+    }
+
+    #[track_caller]
+    fn json(&self, words: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("assay {words} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn refusal(&self, line: &str) -> String {
+        self.bash(line).succeed().expect_err(line).to_string()
+    }
+
+    /// The study's version, and its samples' roots.
+    fn study(&self, name: &str) -> (u64, Vec<Option<Hash>>) {
+        let status = self.json(&format!("study status {name}"));
+        let root = |sample: &Value| serde_json::from_value(sample["root"].clone()).unwrap();
+        (
+            status["version"].as_u64().unwrap(),
+            status["samples"].as_array().unwrap().iter().map(root).collect(),
+        )
+    }
+
+    fn counts<const N: usize>(&self, samples: [&str; N]) -> Vec<Option<Hash>> {
+        samples.map(|files| self.reference(&format!("--min-count 1 {files}"))).into()
+    }
+}
+
+#[test]
+fn a_bad_file_holds_up_no_other_sample_and_a_later_sheet_needs_no_earlier_reads() {
+    let scene = Scene::new(1);
+    let expected = scene.counts(["a.fq", "b.fq", "c.fq"]);
+    scene.run("gzip < b.fq | head -c 100 > b.fq.gz");
+    let rows = "ann,a.fq,marsh bo,b.fq.gz,marsh cy,absent.fq,harbour di,c.fq,harbour";
+    let (said, has_succeeded) = scene.add(rows, "");
+    assert!(!has_succeeded && said.contains("sample bo") && said.contains("2 of 4 samples"), "{said}");
+    assert_eq!(scene.study("march"), (1, vec![expected[0], None, None, expected[2]]));
+    assert!(scene.refusal("assay study wait march").contains("lacks 2 samples"));
+    scene.run("assay study fetch march --out first");
+    let first = scene.json("result verify first");
+    assert_eq!(
+        (&first["lacking"][1]["name"], &first["samples"][1]["fields"]["site"]),
+        (&"cy".into(), &"harbour".into())
+    );
+    assert!(!scene.run("cat first/study.json").contains("absent.fq"));
+
+    scene.run("rm a.fq; mkdir moved; mv c.fq moved/renamed.fq; gzip < b.fq > b.fq.gz");
+    for _ in 0..2 {
+        scene.added("ann,a.fq,marsh bo,b.fq.gz,marsh di,moved/renamed.fq,harbour", "");
+        assert_eq!(
+            (scene.study("march"), scene.job_count()),
+            ((2, vec![expected[0], expected[1], None, expected[2]]), 3)
+        );
+    }
+    scene.run("assay study remove march cy; assay study wait march; assay study fetch march --out first");
+    assert_eq!(scene.json("result verify first")["samples"].as_array().unwrap().len(), 3);
+    assert_eq!(scene.json("study fetch march@1 --out again")["checksum"], first["checksum"]);
+    assert!(scene.refusal("assay study fetch march@1 --out first").contains("name a new folder"));
+    assert!(scene.add("ed,b.fq,marsh", "").0.contains("is given more than once"));
+    assert!(scene.add("flo,b.fq,marsh", "--k 21").0.contains("another --name"));
+}
+
+#[test]
+fn a_further_lane_makes_a_new_version_and_drops_no_read() {
+    let scene = Scene::new(1);
+    let [a, ab, abc, c] = scene.counts(["a.fq", "a.fq b.fq", "a.fq b.fq c.fq", "c.fq"])[..] else {
+        unreachable!()
+    };
+    let by_name =
+        || serde_json::from_value::<Option<Hash>>(scene.json("job status march-ann")["root"].take()).unwrap();
+    scene.added("ann,a.fq,x", "");
+    assert!(scene.add("ann,b.fq,x", "").0.contains("a further lane needs a.fq too"));
+    assert_eq!(scene.study("march"), (1, vec![a]));
+    scene.added("ann,a.fq,x ann,b.fq,x", "");
+    assert_eq!((scene.study("march"), by_name()), ((2, vec![ab]), ab));
+    assert!(scene.refusal("assay job submit study:march").contains("again with --keep-input"));
+
+    scene.added("ann,a.fq,x ann,b.fq,x", "--keep-input");
+    scene.run("rm a.fq; mkdir later; cp c.fq later/b.fq");
+    assert!(scene.add("ann,later/b.fq,x", "").0.contains("If it is a further lane, list both"));
+    for rows in ["ann,c.fq,x", "ann,a.fq,x ann,b.fq,x ann,c.fq,x"] {
+        scene.added(rows, "");
+        assert_eq!((scene.study("march"), by_name()), ((4, vec![abc]), abc));
+    }
+    scene.added("ann,c.fq,x", "--replace");
+    assert_eq!((scene.study("march"), scene.study("march@4")), ((5, vec![c]), (4, vec![abc])));
+    scene.run("assay study delete --with-inputs march");
+    assert_eq!(scene.json("dataset list"), Value::Array(Vec::new()));
+}
+
+#[test]
+fn kept_reads_are_pooled_and_counted_at_another_k_with_no_file_at_hand() {
+    let scene = Scene::new(1);
+    let pooled = scene.reference("a.fq b.fq c.fq");
+    let at_21 = ["a.fq c.fq", "b.fq"].map(|files| scene.reference(&format!("--k 21 {files}")));
+    scene.added("ann,a.fq,x bo,s3://lab/b.fq,x", "--keep-input");
+    scene.added("ann,c.fq,x bo,s3://lab/b.fq,x", "");
+    scene.run("rm ?.fq");
+    assert_eq!(scene.job("study:march").root, pooled);
+    for _ in 0..2 {
+        scene.run("assay job submit --wait --k 21 --name march21 --samples study:march");
+        assert_eq!((scene.study("march21"), scene.job_count()), ((1, at_21.into()), 6));
+    }
+    // A result that is gone is counted again from its reads.
+    let before = scene.study("march").1;
+    scene.run("assay job delete march-ann");
+    assert_eq!(scene.study("march"), (3, vec![None, before[1]]));
+    scene.added("ann,c.fq,x", "");
+    assert_eq!(scene.study("march"), (4, before));
+}
+
+#[test]
+fn no_change_to_a_fetched_study_passes_its_check() {
+    let scene = Scene::new(1);
+    scene.added("ann,a.fq,marsh ../bo,b.fq,harbour", "");
+    scene
+        .run("assay study fetch march --out whole; assay study fetch march --out part --only spectrum.histo");
+    scene.run(
+        "touch whole/notes.txt; assay result verify whole; assay result verify part --only spectrum.histo",
+    );
+    assert!(scene.refusal("assay result verify part").contains("is missing"));
+    for (change, cause) in [
+        ("sed -i s/marsh/march/ study.json", "not genuine"),
+        ("rm -r samples/ann", "sample ann"),
+        ("cp -r samples/ann samples/cy", "samples/cy is not part of the study"),
+        ("rm -r samples/ann; cp -r samples/%2E* samples/ann", "the study lists job"),
+        ("rm -r samples/ann; ln -s ../../whole/samples/ann samples/ann", "is a link"),
+        ("echo >> samples/ann/spectrum.histo", "was changed"),
+    ] {
+        let said = scene.refusal(&format!(
+            "rm -rf copy; cp -r whole copy; (cd copy; {change}); assay result verify copy"
+        ));
+        assert!(said.contains(cause), "{change}: {said}");
+    }
+}
+
+#[test]
+fn samples_that_are_added_after_publishing_stay_private() {
+    let scene = Scene::new(1);
+    let public = |path: &str| {
+        let get = format!("curl -sf {}/v1/public/{path}", scene.cluster.manifest().api[0]);
+        scene.bash(&get).succeed().ok().map(|text| serde_json::from_str::<Value>(&text).unwrap())
+    };
+    scene.added("ann,a.fq,marsh", "");
+    assert!(scene.refusal("assay study publish march --doi zenodo.1").contains("DOI"));
+    let page =
+        scene.json("study publish march --author 'A. Lee' --author Bo --licence CC0 --doi doi:10.5281/z.1");
+    let id = page["id"].as_str().unwrap();
+    scene.added("bo,b.fq,harbour", "");
+    scene.run("assay study publish march --title March");
+    let is_public = |sample: &str| {
+        let job = scene.json(&format!("job status march-{sample}"));
+        public(&format!("results/{}/receipt", job["id"].as_str().unwrap())).is_some()
+    };
+    let shown = public(&format!("studies/{id}")).unwrap();
+    assert_eq!(
+        format!("{} {} {} {}", shown["version"], shown["title"], shown["authors"], shown["doi"]),
+        r#"1 "March" ["A. Lee","Bo"] "10.5281/z.1""#
+    );
+    assert_eq!(shown["checksum"], scene.json("study fetch march@1 --out first")["checksum"]);
+    assert!(is_public("ann") && !is_public("bo"));
+    assert!(public(&format!("studies/{id}@2/study.json")).is_none() && public("studies/march").is_none());
+    for deletion in ["job delete march-ann", "study delete march"] {
+        assert!(scene.refusal(&format!("assay {deletion}")).contains("is published"));
+    }
+
+    scene.run("assay study publish march@2");
+    assert!(is_public("bo") && public(&format!("studies/{id}@1/study.json")).is_some());
+    scene.run("assay study unpublish march");
+    assert!(!is_public("ann") && public(&format!("studies/{id}")).is_none());
+}
+
+#[test]
+fn a_sheet_with_no_study_goes_on_past_a_bad_file_and_blames_no_key() {
+    let scene = Scene::new(1);
+    scene.run("gzip < b.fq | head -c 100 > b.fq.gz");
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nbo,b.fq.gz\ncy,c.fq\n");
+    let said = scene.refusal("assay job submit --samples sheet.csv");
+    assert!(said.contains("1 of 3 samples") && scene.job_count() == 2, "{said}");
+    scene.write("sheet.csv", "sample,file\nann,a.fq\n");
+    scene.expect_refusal("--samples sheet.csv --keep-input", "submitted before without --keep-input");
+    assert!(!scene.refusal("assay job submit --samples sheet.csv --mappers 2").contains("key"));
+    let kept = scene.run("assay job submit --k 21 --samples sheet.csv --keep-input");
+    assert_eq!(scene.run("assay job submit --k 21 --samples sheet.csv"), kept);
+}
