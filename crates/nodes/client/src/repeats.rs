@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{bail, ensure};
@@ -50,7 +50,29 @@ pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
 
 /// The files that one command has read so far, for one job or for the samples of a sheet.
 #[derive(Default)]
-pub(crate) struct FilesRead(Mutex<Vec<(InputSummary, Place)>>);
+pub(crate) struct FilesRead(Mutex<Files>);
+
+#[derive(Default)]
+struct Files {
+    all: Vec<Arc<ReadFile>>,
+    /// Each file is a group of its own, numbered by its place in `all`.
+    seen: SeenFiles<Arc<InputSummary>>,
+}
+
+type ReadFile = (Arc<InputSummary>, Place);
+
+impl Files {
+    /// Returns each new file that repeats an earlier one, after that one.
+    fn add(&mut self, new: impl IntoIterator<Item = ReadFile>) -> Vec<[Arc<ReadFile>; 2]> {
+        let add = |new: ReadFile| {
+            let (at, new) = (self.all.len(), Arc::new(new));
+            self.all.push(new.clone());
+            let (first, _) = self.seen.add(at, new.0.clone())?;
+            Some([self.all[first].clone(), new])
+        };
+        new.into_iter().filter_map(add).collect()
+    }
+}
 
 /// Where a file was read. Two names of one kind of place are two files, but nothing is known of a pipe or a web address.
 enum Place {
@@ -62,15 +84,15 @@ enum Place {
 impl FilesRead {
     /// Adds what was `read` of each of these files, or else of URLs. Datasets among the files are left to [`check_datasets`].
     pub fn add(&self, files: &[LocalFile], read: &[InputSummary]) {
-        self.0.lock().unwrap().extend(placed(files, read));
+        self.0.lock().unwrap().add(placed(files, read));
     }
 
     /// Adds files that an earlier command has read.
     pub fn add_stored(&self, read: impl Iterator<Item = InputSummary>) {
-        self.0.lock().unwrap().extend(read.map(|summary| (summary, Place::Store)));
+        self.0.lock().unwrap().add(read.map(|summary| (summary.into(), Place::Store)));
     }
 
-    /// Adds what was read, unless it repeats any file. Distinct files may well have equal bytes, as the outputs of two
+    /// Adds what was read, and refuses it if it repeats any file. Distinct files may well have equal bytes, as the outputs of two
     /// tasks do, so those only draw a warning.
     pub fn check(
         &self,
@@ -86,28 +108,25 @@ impl FilesRead {
                 "a file within {name} is given more than once. {ADVICE}"
             );
         }
-        let (mut checked, own) = (self.0.lock().unwrap(), placed(files, read));
-        let all = Vec::from_iter(checked.iter().chain(&own));
-        let (mut seen, mut is_warned) = (SeenFiles::default(), false);
-        for (at, &new @ (file, _)) in all.iter().enumerate() {
-            let Some((first, other)) = seen.add(at, file).filter(|_| at >= checked.len()) else { continue };
+        let (repeats, mut is_warned) = (self.0.lock().unwrap().add(placed(files, read)), false);
+        for [first, new] in repeats {
+            let (other, file) = (&first.0, &new.0);
             let both = format!("{} and {}", other.name, file.name);
             let have =
                 if file.lacks_fingerprints() || other.lacks_fingerprints() { "seem to have" } else { "have" };
             ensure!(
-                are_twins(all[first], new)?,
+                are_twins(&first, &new)?,
                 "{both} {have} reads in common, so one file is given more than once. {ADVICE}"
             );
             if !std::mem::replace(&mut is_warned, true) {
                 warn(progress, &format!("{both} have the same contents, and each is counted"));
             }
         }
-        checked.extend(own);
         Ok(())
     }
 }
 
-fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<(InputSummary, Place)> {
+fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<ReadFile> {
     let place = |at: usize, summary: &InputSummary| match files.get(at) {
         Some(file) if file.dataset().is_some() => None,
         Some(file) if file.is_streamed() => Some(Place::Store),
@@ -115,11 +134,14 @@ fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<(InputSummary, Plac
         None if [RESULT_SCHEME, "s3://"].iter().any(|it| summary.name.starts_with(it)) => Some(Place::Store),
         _ => Some(Place::Unknown),
     };
-    read.iter().enumerate().filter_map(|(at, summary)| Some((summary.clone(), place(at, summary)?))).collect()
+    read.iter()
+        .enumerate()
+        .filter_map(|(at, summary)| Some((summary.clone().into(), place(at, summary)?)))
+        .collect()
 }
 
 /// Whether two files with the same records are known to be distinct, and neither is the other in another packing.
-fn are_twins(one: &(InputSummary, Place), other: &(InputSummary, Place)) -> anyhow::Result<bool> {
+fn are_twins(one: &ReadFile, other: &ReadFile) -> anyhow::Result<bool> {
     let checksums = one.0.sha256.zip(other.0.sha256);
     Ok(one.0.bytes == other.0.bytes
         && match (&one.1, &other.1, checksums) {

@@ -259,6 +259,13 @@ async fn fetch(
     output.print(&report, text)
 }
 
+#[derive(serde::Serialize)]
+struct InFolder<'a> {
+    #[serde(flatten)]
+    sample: &'a assay_api::StudySample,
+    folder: PathBuf,
+}
+
 /// `assay result verify` for a study's folder.
 pub(super) fn verify(dir: &Path, only: &Selection, pin: &GridKeyArgs, output: Printer) -> anyhow::Result<()> {
     let pinned = pin.grid_key()?;
@@ -273,7 +280,7 @@ pub(super) fn verify(dir: &Path, only: &Selection, pin: &GridKeyArgs, output: Pr
     let verdict = json!({
         "id": study.id, "name": study.name, "version": study.version, "checksum": study.checksum(),
         "params": serde_json::from_str::<serde_json::Value>(&study.params).ok(),
-        "samples": study.samples, "lacking": study.lacking,
+        "samples": Vec::from_iter(study.samples.iter().map(|sample| InFolder { sample, folder: sample.folder() })), "lacking": study.lacking,
         "grid_key": grid_key, "pinned": pinned.is_some(), "inputs_checked": false, "complete": verified.is_complete,
     });
     output.print(&verdict, show::verified(&verified))

@@ -12,6 +12,7 @@ use assay_dataflow::JobId;
 use assay_program::Catalog;
 use assay_tidewater::plan::Overrides;
 use clap::{builder::Resettable, value_parser};
+use indicatif::ProgressBar;
 
 use super::{
     UsageError,
@@ -100,6 +101,8 @@ struct Identity {
     /// The checksums of its files, if it is one sample of a sheet.
     stated: StatedChecksums,
     keep_input: bool,
+    /// Whether it goes without a progress bar.
+    is_quiet: bool,
 }
 
 /// What all jobs of a command share.
@@ -130,7 +133,8 @@ impl Submit {
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let (name, keep_input) = (self.name.clone(), self.room.options().keep_input);
-        let identity = Identity { key, name, resume, stated: Default::default(), keep_input };
+        let identity =
+            Identity { key, name, resume, stated: Default::default(), keep_input, is_quiet: false };
         let files = study::expand(&session.client, &self.files).await?;
         let (id, is_earlier) = self.upload(&session, planner, &self.sheet, &files, identity).await?;
         let client = session.client;
@@ -154,7 +158,7 @@ impl Submit {
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
-        Identity { key, name, resume, mut stated, keep_input }: Identity,
+        Identity { key, name, resume, mut stated, keep_input, is_quiet }: Identity,
     ) -> anyhow::Result<(JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
@@ -189,7 +193,7 @@ impl Submit {
                 options: ReadOptions { stated, ..self.read_args.options() },
                 name,
             },
-            bytes_bar("uploading"),
+            if is_quiet { ProgressBar::hidden() } else { bytes_bar("uploading") },
         );
         let submitted =
             interruptible(Box::pin(client.submit_among(&request, read, *catalog, &bar)), &resume).await;

@@ -219,7 +219,7 @@ fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &Finish
 /// Finds a file that two sources both have.
 #[derive(Default)]
 struct SeenSources<'a> {
-    files: SeenFiles<'a>,
+    files: SeenFiles<&'a InputSummary>,
     /// Each source's number, and whether it lacks fingerprints. Only then do equal parts count, since they have no names of reads.
     by_parts: BTreeMap<&'a [PieceRef], (u32, bool)>,
 }

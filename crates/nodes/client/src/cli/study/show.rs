@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use assay_api::{SampleState, SampleStatus, StudyManifest, StudyStatus, StudySummary};
+use indicatif::HumanCount;
 
 use crate::{
     cli::{output::count, show::table},
@@ -20,8 +21,12 @@ pub fn headline(study: &StudySummary) -> String {
         );
     }
     let states = [(counted, "counted"), (counting, "being counted"), (lacking, "lacking")];
-    let states =
-        Vec::from_iter(states.iter().filter(|(n, _)| **n > 0).map(|(n, state)| format!("{n} {state}")));
+    let states = Vec::from_iter(
+        states
+            .iter()
+            .filter(|(n, _)| **n > 0)
+            .map(|(n, state)| format!("{} {state}", HumanCount(u64::from(**n)))),
+    );
     let samples = count((counted + counting + lacking).into(), "sample");
     format!("Study {name} is at version {version}, with {samples}: {}.", states.join(", "))
         .replace(": .", ".")

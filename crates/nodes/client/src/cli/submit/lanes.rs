@@ -9,9 +9,10 @@ use anyhow::bail;
 use assay_api::{SampleState, SampleStatus};
 use assay_program::{InputSummary, shown_name, without_folders};
 
+use super::Session;
 use crate::{
-    Client, LocalFile,
-    cli::dataset,
+    LocalFile,
+    cli::{dataset, given::GivenInput},
     input::{is_result, is_url},
 };
 
@@ -44,7 +45,7 @@ enum Relation {
 
 /// It reads each local file that has the size of one of the sample's.
 pub(super) async fn next_step(
-    client: &Client,
+    session: &Session<'_>,
     sample: &SampleStatus,
     files: &[PathBuf],
     must_keep: bool,
@@ -53,16 +54,13 @@ pub(super) async fn next_step(
     for file in files {
         let is_remote = is_url(file) || is_result(file);
         // A pattern or a result's folder may stand for more files than it did.
-        match is_remote && !sample.files.iter().any(|it| it.name == shown_name(&file.to_string_lossy())) {
-            true => listed.extend(
-                client
-                    .measure(&[file.display().to_string()])
-                    .await?
-                    .files
-                    .into_iter()
-                    .map(|it| it.url.into()),
-            ),
-            false => listed.push(file.clone()),
+        if is_remote && !sample.files.iter().any(|it| it.name == shown_name(&file.to_string_lossy())) {
+            let mut given = GivenInput::of_files(std::slice::from_ref(file))?;
+            given.inspect(session.grid, None).await?;
+            let urls = Vec::from_iter(given.names.iter().map(|name| name.display().to_string()));
+            listed.extend(session.client.measure(&urls).await?.files.into_iter().map(|it| it.url.into()));
+        } else {
+            listed.push(file.clone());
         }
     }
     let earlier = sample.files.clone();

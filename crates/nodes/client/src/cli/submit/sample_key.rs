@@ -14,7 +14,7 @@ use assay_tidewater::Params;
 use super::{Identity, Session, Submit, samples::RESUME};
 use crate::{
     Client, Error, JobPlanner, TidewaterPlanner,
-    cli::pipeline::SheetArgs,
+    cli::{dataset, pipeline::SheetArgs},
     input::StatedChecksums,
     keys::OtherInput,
     submit::{is_conflict, is_malformed},
@@ -31,8 +31,17 @@ pub(super) struct SampleRequest {
     pub keep_input: bool,
     /// Whether all its files are on this machine's disks, so that they can be read twice.
     pub has_contents: bool,
+    /// Whether it is submitted beside others, and so has no progress bar.
+    pub is_small: bool,
     /// A study tells a sample's jobs apart, so it may have several.
     pub is_in_study: bool,
+}
+
+impl SampleRequest {
+    /// Whether it reads only a dataset, and so has nothing to upload or keep.
+    pub fn is_all_kept(&self) -> bool {
+        self.files.iter().all(|name| dataset::id_in(name).is_some())
+    }
 }
 
 impl Submit {
@@ -50,10 +59,10 @@ impl Submit {
         sort(&mut files);
         loop {
             let job = client.key_use(&key.to_string()).await?.filter(|it| it.submitted_input.is_some());
-            let (mut params, mut keep_input) = (planner.params, sample.keep_input);
+            let (mut params, mut keep_input) = (planner.params, sample.keep_input && !sample.is_all_kept());
             if let Some(job) = job {
                 let (id, status) = (job.id, client.status(job.id).await?);
-                let was_kept = status.dataset.is_some();
+                let was_kept = status.dataset.is_some() && !sample.is_all_kept();
                 if keep_input && sample.is_in_study && (!was_kept || status.dataset_deleted) {
                     key = Hash::of_value("assay sample to keep", &(key, id));
                     continue;
@@ -68,7 +77,14 @@ impl Submit {
                 params = Params::from_json(&job.draft.program.params)?;
             }
             let (name, stated) = (Some(sample.name.clone()), sample.stated.clone());
-            let identity = Identity { key: key.to_string(), name, resume: RESUME.into(), stated, keep_input };
+            let identity = Identity {
+                key: key.to_string(),
+                name,
+                resume: RESUME.into(),
+                stated,
+                keep_input,
+                is_quiet: sample.is_small,
+            };
             let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs { samples: None });
             let refusal = match Box::pin(self.upload(session, plan, &no_sheet, &files, identity)).await {
                 Err(refusal) => refusal,
@@ -77,9 +93,10 @@ impl Submit {
             // The job's own files could be read without the encoding that is stated now.
             let has_other_reads =
                 refusal.is::<OtherInput>() || is_malformed(&refusal) && params != planner.params;
-            if has_other_reads && sample.has_contents && sample.is_in_study && refusal.is::<OtherInput>() {
-                let other = refusal.downcast_ref::<OtherInput>().map(|it| it.job);
-                key = Hash::of_value("assay sample with other reads", &(key, other));
+            if let Some(OtherInput { job, .. }) =
+                refusal.downcast_ref().filter(|_| sample.has_contents && sample.is_in_study)
+            {
+                key = Hash::of_value("assay sample with other reads", &(key, job));
             } else if has_other_reads && sample.has_contents && key == by_names {
                 eprintln!(
                     "warning: a job called {} has other reads, so this is a second of that name.",

@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use assay_api::{Acknowledged, NewSample, NewStudy, SampleStatus, StudyAmendment, StudyId};
 use assay_dataflow::JobId;
 use assay_sandbox::SampleSheet;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     sample_key::SampleRequest,
 };
 use crate::{
-    Client, InputSource,
+    Client, InputSource, LocalFile,
     cli::{
         UsageError, dataset,
         given::{GivenInput, expand_cells},
@@ -30,7 +30,7 @@ use crate::{
         submit_args::parse_name,
         wait::{ensure_finalized, wait},
     },
-    input::{StatedChecksums, is_result, is_url},
+    input::StatedChecksums,
     measured_input::MeasuredInput,
     repeats,
 };
@@ -38,8 +38,10 @@ use crate::{
 pub(super) const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
 /// The first format that has studies.
 const FORMAT_WITH_STUDIES: u32 = 8;
-/// How many samples' files are compared with their study's at once.
-const CHECKS_AT_ONCE: usize = 8;
+/// How many samples' files are compared with their study's at once, and how many small samples are submitted.
+const SAMPLES_AT_ONCE: usize = 16;
+/// Up to this size, a sample's time goes to round trips. A larger one fills the link and the cores by itself, and takes much memory.
+const SMALL_BYTES_MAX: u64 = 8 << 20;
 
 /// One sample of a sheet.
 struct Row {
@@ -182,13 +184,14 @@ impl Submit {
                     stated,
                     keep_input,
                     has_contents: false,
+                    is_small: false,
                     is_in_study,
                 };
                 self.work_for(session, request, earlier).await
             };
             Row { work: work.await, earlier: earlier.and_then(|it| it.job), sample, fields }
         };
-        let mut rows: Vec<_> = stream::iter(listed).map(row).buffered(CHECKS_AT_ONCE).collect().await;
+        let mut rows: Vec<_> = stream::iter(listed).map(row).buffered(SAMPLES_AT_ONCE).collect().await;
         if let Some(at) = rows.iter().position(|row| row.work.is_err())
             && (study.is_none() || rows.iter().all(|row| row.work.is_err()))
         {
@@ -197,10 +200,16 @@ impl Submit {
         }
         let (mut local, mut urls) = (Vec::new(), Vec::new());
         for row in &rows {
-            let Ok(Work::Count(request, Some(input))) = &row.work else { continue };
-            let remote = request.files.iter().filter(|name| is_url(name) || is_result(name));
-            urls.extend(remote.map(|name| name.display().to_string()));
-            local.extend(input.local_files().iter().filter(|file| !file.is_streamed()).cloned());
+            match &row.work {
+                Ok(Work::Count(_, Some(InputSource::Bucket(own)))) => urls.extend_from_slice(own),
+                Ok(Work::Count(_, Some(InputSource::Files(files)))) => {
+                    let (stored, own): (Vec<_>, Vec<_>) =
+                        files.iter().cloned().partition(LocalFile::is_streamed);
+                    urls.extend(stored.iter().map(|file| file.input_file().name.clone()));
+                    local.extend(own);
+                }
+                _ => {}
+            }
         }
         self.read_args.repeats.check(&local)?;
         ensure!(
@@ -229,9 +238,7 @@ impl Submit {
         if let Some(earlier) = earlier.filter(|it| !it.files.is_empty() && !is_recount) {
             let step = match self.replace {
                 true => Step::CountSheet,
-                false => {
-                    lanes::next_step(&session.client, earlier, &request.files, request.keep_input).await?
-                }
+                false => lanes::next_step(session, earlier, &request.files, request.keep_input).await?,
             };
             request.keep_input |= earlier.dataset.is_some();
             match (step, earlier.job) {
@@ -249,10 +256,13 @@ impl Submit {
         let names =
             Vec::from_iter(request.files.iter().filter(|name| dataset::id_in(name).is_none()).cloned());
         if names.is_empty() {
+            request.is_small = true;
             return Ok(Work::Count(request, None));
         }
         let input = GivenInput::of_files(&names)?.inspect(session.grid, None).await?;
         request.has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
+        let bytes: u64 = input.local_files().iter().filter_map(|file| file.bytes).sum();
+        request.is_small = request.is_in_study && request.has_contents && bytes <= SMALL_BYTES_MAX;
         Ok(Work::Count(request, Some(input)))
     }
 
@@ -277,8 +287,10 @@ impl Submit {
 
     /// Fails only if the grid would take no other sample either.
     async fn count_rows(&self, session: &Session<'_>, rows: &mut [Row]) -> anyhow::Result<()> {
-        for row in rows {
-            self.count_row(session, row).await?;
+        let is_small = |row: &Row| !matches!(&row.work, Ok(Work::Count(request, _)) if !request.is_small);
+        for together in rows.chunk_by_mut(|one, next| is_small(one) && is_small(next)) {
+            let counting = stream::iter(together).map(|row| self.count_row(session, row));
+            counting.buffer_unordered(SAMPLES_AT_ONCE).try_collect::<()>().await?;
         }
         Ok(())
     }
