@@ -141,6 +141,32 @@ with tempfile.TemporaryDirectory() as name:
 assert "odd" in raises(assay.Error, lambda: grid.submit(reads, k=20))
 raises(assay.Error, assay.Grid(token="wrong").jobs)
 
+jobs_so_far = [each.id for each in grid.jobs()]
+assert jobs_so_far == [job.id, samples["harbour"].id, samples["marsh"].id, printed.id, kept.id, again.id]
+
+with tempfile.TemporaryDirectory() as name:
+    folder = Path(name)
+    for sample, its_lines in ("harbour", lines[:8000]), ("marsh", lines[8000:]):
+        (folder / f"{sample}.fq").write_text("".join(its_lines))
+    (folder / "sheet.csv").write_text("sample,file,depth\nharbour,harbour.fq,3\nmarsh,marsh.fq,1\nsea,absent.fq,9\n")
+    assert "sample sea" in raises(assay.Error, lambda: grid.submit_study(folder / "sheet.csv", "april", min_count=1, keep_input=True))
+    [study] = grid.studies()
+    assert "lacks 1 sample" in raises(assay.Error, study.wait)
+    study.wait(allow_lacking=True).remove("sea")
+    assert [len(it.status()["samples"]) for it in (study, study.at(1), grid.study("april@1"))] == [2, 3, 3]
+    fetched = study.wait(timeout=60).fetch(folder / "april")
+    assert fetched.verify(key) == assay.FetchedStudy(folder / "april").verify()
+    assert fetched.results()["marsh"].verify() == samples["marsh"].root
+    for searched in study, fetched, assay.PublishedStudy(study.publish(authors=["A. Lee", "Bo"], doi="10.1/a")):
+        assert (searched.query(kmers[:100])["marsh"] == counts[:100, 1]).all()
+    assert study.status()["publication"]["authors"] == ["A. Lee", "Bo"]
+    assert len(fetched.export_matrix(folder / "april.tsv").read_text().splitlines()) == 1 + len(kmers)
+    assert grid.submit(study).wait().root == root
+    assert grid.submit_study(study, "april21", k=21).wait().fetch(folder / "k21").results()["marsh"].summary()["k"] == 21
+    study.unpublish()
+    study.delete(with_inputs=True)
+    assert [it.name for it in grid.studies()] == ["april21"] and grid.datasets() == []
+
 # The test stops its workers when it reads this line, so the next job cannot end by itself.
 print("stop the workers", flush=True)
 input()
@@ -150,4 +176,4 @@ assert stuck.explain()["waiting_for"] and not stuck.profile()["has_ended"]
 assert {task["stage"] for task in job.profile(tasks=True)["tasks"]} >= {"count", "shuffle", "graph"}
 stuck.cancel()
 assert raises(assay.JobFailed, stuck.wait) == "cancelled"
-assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, printed.id, kept.id, again.id, stuck.id]
+assert grid.jobs()[-1].id == stuck.id

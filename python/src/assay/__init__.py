@@ -13,11 +13,13 @@ from .grid import Grid, Job, JobFailed
 from .local import export_matrix, matrix, merge, reference
 from .lookup import Coverage, PublishedResult, PublishedStudy, SampleCoverage
 from .result import Result
+from .study import FetchedStudy, Study
 
 __all__ = [
     "Coverage",
     "Dataset",
     "Error",
+    "FetchedStudy",
     "Grid",
     "Job",
     "JobFailed",
@@ -25,6 +27,7 @@ __all__ = [
     "PublishedStudy",
     "Result",
     "SampleCoverage",
+    "Study",
     "export_matrix",
     "matrix",
     "merge",

@@ -17,10 +17,12 @@ from typing import IO, Union
 StrPath = Union[str, "os.PathLike[str]"]
 
 PROGRAM = Path(__file__).parent / "bin" / ("assay.exe" if os.name == "nt" else "assay")
+# The exit code of a wait whose time ran out.
+TIMED_OUT = 3
 # A whole command line has at most 32,767 letters on Windows.
 _NAMES_LETTERS_MAX = 20_000
-# What a k-mer result has at the top of its folder. An export may lie beside these.
-_RESULT_NAMES = ("receipt.json", "origin.json", "summary.json", "spectrum.histo", "graph")
+# What a k-mer result or a study has at the top of its folder. An export may lie beside these.
+_RESULT_NAMES = ("receipt.json", "origin.json", "summary.json", "spectrum.histo", "graph", "study.json", "samples")
 
 
 class Error(Exception):
@@ -44,6 +46,11 @@ def flags(**options):
     return words
 
 
+def time_limit(seconds: float | None) -> str | None:
+    """A time as `--timeout` takes it."""
+    return None if seconds is None else f"{max(1, round(seconds * 1000))}ms"
+
+
 @contextmanager
 def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
     """The arguments that name one file or several. More than a command line holds go into a list, which lasts as long as this."""
@@ -61,9 +68,9 @@ def input_arguments(files: StrPath | Iterable[StrPath]) -> Iterator[list[str]]:
 
 
 def _input_name(file: StrPath) -> str:
-    """A Path always means a file. It drops the `./` that tells a file from a list, the standard input, a job or a dataset."""
+    """A Path always means a file. It drops the `./` that tells a file from a list, the standard input, a job, a dataset or a study."""
     name = os.fspath(file)
-    return f"./{name}" if isinstance(file, PurePath) and re.match("@|-$|job:|dataset:", name) else name
+    return f"./{name}" if isinstance(file, PurePath) and re.match("@|-$|job:|dataset:|study:", name) else name
 
 
 def run(arguments, environment=None):

@@ -13,9 +13,9 @@ from ._program import Error, StrPath, flags
 from .dataset import Dataset
 from .lookup import Searchable
 from .result import Result
+from .study import Study
 
 _PROGRESS_SECONDS = 2
-_TIMED_OUT = 3
 
 
 class JobFailed(Error):
@@ -40,7 +40,7 @@ class Grid:
         """Uploads one file or several, and returns the Job once the grid has acknowledged it.
 
         The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `trim_adapters=True`, `trim_tails=True`, `name="harbour"`,
-        `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset may stand among the files.
+        `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset or a Study may stand among the files.
         `from_command="samtools fastq a.cram"`, or a list of such lines, reads programs' output if they succeed.
         With a `key`, calling this again resumes the upload, and never makes a second job.
         """
@@ -59,6 +59,24 @@ class Grid:
             raise Error("a pipeline reads all of a sheet's samples in one job; call submit([], samples=..., pipeline=...)")
         rows = self._run("job", "submit", *flags(samples=os.fspath(sheet), **options))
         return {row["sample"]: Job(self, row["id"]) for row in rows}
+
+    def submit_study(self, sheet: StrPath, name: str, **options: object) -> Study:
+        """Makes the study `name` of a sheet's samples, or adds them to it, and returns it once the grid has their reads.
+
+        It takes the k-mer options of `submit`. If a sample cannot be submitted, the others still are, and then it raises assay.Error.
+        """
+        self.submit_samples(sheet, name=name, **options)
+        return self.study(name)
+
+    def study(self, name: str) -> Study:
+        """The study that has this name or id. `at` gives one of its versions."""
+        status = self._run("study", "status", "--", name)
+        is_whole = name.removeprefix("study:") in (status["name"], status["id"])
+        return Study(self, status["id"], status["name"], None if is_whole else status["version"])
+
+    def studies(self) -> list[Study]:
+        """Every study, oldest first."""
+        return [Study(self, row["id"], row["name"]) for row in self._run("study", "list")]
 
     def datasets(self) -> list[Dataset]:
         """The inputs that the grid keeps."""
@@ -115,7 +133,7 @@ class Job(Searchable):
 
         It raises JobFailed if the job ends without a result, and TimeoutError after `timeout` seconds.
         """
-        limit = None if timeout is None else f"{max(1, round(timeout * 1000))}ms"
+        limit = _program.time_limit(timeout)
         layout = "{desc} {percentage:3.0f}%|{bar}| {elapsed}{postfix}"
         with tqdm(total=100, desc=self.id, bar_format=layout, disable=not progress) as bar:
             ended = threading.Event()
@@ -155,7 +173,7 @@ class Job(Searchable):
             status = {}
         if status.get("failure") is not None:
             raise JobFailed(status["failure"]) from None
-        if error.exit_code != _TIMED_OUT:
+        if error.exit_code != _program.TIMED_OUT:
             raise error
         if status.get("root") is None:
             raise TimeoutError(f"job {self.id} has not ended after {timeout} s") from None
