@@ -301,10 +301,13 @@ impl Client {
 
     /// How many more bytes the caller's quota allows, if it limits them.
     async fn own_room(&self) -> Result<Option<u64>, Error> {
+        Ok(self.own_usage().await?.and_then(|usage| Some(usage.quota.bytes_max?.saturating_sub(usage.bytes))))
+    }
+
+    pub(crate) async fn own_usage(&self) -> Result<Option<assay_api::QuotaUsage>, Error> {
         let capability = parse_bearer(&self.measure_capability().await?.capability);
         let is_own = |owner: &str| capability.as_ref().is_some_and(|it| it.body.name() == owner);
-        let own = self.quotas().await?.into_iter().rfind(|usage| is_own(&usage.quota.owner));
-        Ok(own.and_then(|usage| Some(usage.quota.bytes_max?.saturating_sub(usage.bytes))))
+        Ok(self.quotas().await?.into_iter().rfind(|usage| is_own(&usage.quota.owner)))
     }
 
     /// Finds an input's size, and gives the progress bar that length. An input that names a file twice is refused.

@@ -28,6 +28,13 @@ pub struct StudyPublication {
     pub jobs: OrdSet<JobId>,
 }
 
+impl Study {
+    /// Its page, even if a restore has hidden that. Strangers go by [`Ledger::published_study`].
+    pub fn publication(&self) -> Option<&StudyPublication> {
+        self.publication.as_deref()
+    }
+}
+
 impl Ledger {
     /// The study, if anybody may see some version of it.
     pub fn published_study(&self, id: StudyId) -> Option<(&Study, &StudyPublication)> {

@@ -105,6 +105,25 @@ fn a_new_client_submits_the_new_kernel_once_the_hosts_and_half_of_the_workers_ha
 }
 
 #[test]
+fn a_sheets_jobs_from_before_the_upgrade_become_a_study_after_it() {
+    let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 2", "100K");
+    let sheet = grid.cluster.dir().join("sheet.csv");
+    fs::write(&sheet, format!("sample,file\nann,{}\n", grid.reads.file.display())).unwrap();
+    let words = ["job", "submit", "--wait", "--name", "march", "--samples", sheet.to_str().unwrap()];
+    let jobs = grid.cluster.command(words).succeed().unwrap();
+    assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
+    grid.install_on_host(0, &assay());
+    assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
+    assert_eq!(grid.new_client(["study", "list", "--json"]).succeed().unwrap().trim(), "[]");
+
+    grid.activate().unwrap();
+    assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
+    let status = grid.new_client(["study", "status", "march"]).succeed().unwrap();
+    assert!(status.contains(&grid.reads.root.to_string()), "{status}");
+    grid.cluster.command(["job", "status", "march-ann"]).succeed().unwrap();
+}
+
+#[test]
 fn no_store_is_saved_while_it_is_being_migrated() {
     let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 0", "100K");
     grid.install_on_host(0, &assay());

@@ -151,18 +151,19 @@ impl Publish {
     async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let Self { study: text, title, description, authors, licence, doi } = self;
         let study = client.study_with(bare(&text), OWN).await?.summary;
-        // Correcting a title must not publish the samples that were added since.
-        let public = study.publication.as_ref().and_then(|page| page.versions.last().copied());
-        let version = public.filter(|_| !names_version(&text, &study.name)).unwrap_or(study.version);
+        let version = names_version(&text, &study.name).then_some(study.version);
         let authors = Some(authors).filter(|authors| !authors.is_empty());
         let doi = doi.map(|doi| doi.trim_start_matches("https://doi.org/").trim_start_matches("doi:").into());
-        let page = NewStudyPage { version: Some(version), title, description, authors, licence, doi };
+        let page = NewStudyPage { version, title, description, authors, licence, doi };
         let page = client.publish_study(study.id, &page).await?;
+        let study = client.study(&study.id.to_string()).await?.summary;
+        let newest_public = study.publication.as_ref().and_then(|page| page.versions.last().copied());
+        let version = version.or(newest_public).context("the study has been withdrawn meanwhile")?;
         eprintln!(
             "Anybody can now download and search version {version}, and see its samples' names, fields and files' names. It does \
              not expire."
         );
-        if version < study.version {
+        if newest_public < Some(study.version) {
             eprintln!(
                 "Version {1} stays private. To publish it too: assay study publish {0}@{1}",
                 study.name, study.version
@@ -320,8 +321,8 @@ pub(super) fn named_by(name: &Path) -> Option<&str> {
 /// The reads of a sample's newest version.
 pub(super) fn kept_input(sample: &SampleStatus) -> anyhow::Result<DatasetName> {
     match (sample.dataset, &sample.reason) {
-        (Some(kept), _) => Ok(kept),
-        (None, Some(reason)) => bail!("the study lacks it: {reason}"),
+        (_, Some(reason)) => bail!("its study lacks it: {reason}"),
+        (Some(kept), None) => Ok(kept),
         (None, None) => {
             bail!("its reads are not kept. To keep them, submit its sheet again with --keep-input")
         }

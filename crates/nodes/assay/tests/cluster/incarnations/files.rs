@@ -243,6 +243,29 @@ fn after_a_restore_that_no_list_survives_nothing_is_public_until_it_is_published
 }
 
 #[test]
+fn a_restored_study_has_its_signed_version_and_is_private_until_that_is_published_again() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let sheet = cluster.dir().join("sheet.csv");
+    fs::write(&sheet, format!("sample,file\nann,{}\n", reads.file.display())).unwrap();
+    run(&cluster, &format!("job submit --wait --name march --samples {}", sheet.display())).unwrap();
+    let page = run(&cluster, "study publish march --title Cited").unwrap();
+    let url = page.trim().replace("/studies/", "/v1/public/studies/");
+    let get = || block_on(async { reqwest::get(&url).await?.error_for_status()?.text().await }).ok();
+    let checksum = |page: String| {
+        serde_json::from_str::<assay_api::PublicStudy>(&page).map(|it| (it.checksum, it.page.title))
+    };
+    let before = checksum(get().unwrap()).unwrap();
+    back_up(&cluster, 1);
+    run(&cluster, "study unpublish march").unwrap();
+    crate::backups::restore(&mut cluster, 1);
+    run(&cluster, "cluster confirm").unwrap();
+    assert_eq!(get(), None);
+    assert!(run(&cluster, "study publish march").unwrap_err().to_string().contains("march@1"));
+    run(&cluster, "study publish march@1").unwrap();
+    assert_eq!(checksum(get().unwrap()).unwrap(), before);
+}
+
+#[test]
 fn the_only_list_left_makes_nothing_public_since_its_host_may_have_missed_a_withdrawal() {
     let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 1");
     let job = finished_job(&cluster, 1);

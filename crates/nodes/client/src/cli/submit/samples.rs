@@ -32,6 +32,7 @@ use crate::{
     },
     input::StatedChecksums,
     measured_input::MeasuredInput,
+    params::RECHECK_EVERY,
     repeats,
 };
 
@@ -89,7 +90,7 @@ impl Submit {
             None => read_sheet(path)?,
         };
         listed.iter().try_for_each(|it| self.job_name(&it.sample).map(drop))?;
-        let earlier = self.earlier_samples(client).await?;
+        let earlier = self.earlier_samples(client, &params).await?;
         let rows = self.check_files(session, listed, earlier.as_ref()).await;
         let mut rows = rows.with_context(|| path.display().to_string())?;
         let study = match self.name.clone().filter(|_| earlier.is_some()) {
@@ -150,7 +151,7 @@ impl Submit {
     }
 
     /// `None` if the sheet makes no study.
-    async fn earlier_samples(&self, client: &Client) -> anyhow::Result<Option<Earlier>> {
+    async fn earlier_samples(&self, client: &Client, params: &str) -> anyhow::Result<Option<Earlier>> {
         let Some(name) = &self.name else { return Ok(None) };
         if client.active_format().await? < FORMAT_WITH_STUDIES {
             eprintln!(
@@ -160,6 +161,10 @@ impl Submit {
             return Ok(None);
         }
         let study = client.own_study(name).await?;
+        if study.is_some() {
+            // Other parameters are refused now, and not once the earlier files have been read.
+            client.open_study(&NewStudy { name: name.clone(), params: params.into() }).await?;
+        }
         let samples = study.into_iter().flat_map(|study| study.samples);
         Ok(Some(samples.map(|sample| (sample.name.clone(), sample)).collect()))
     }
@@ -235,6 +240,13 @@ impl Submit {
         earlier: Option<&SampleStatus>,
     ) -> anyhow::Result<Work> {
         let is_recount = request.files.iter().any(|name| dataset::id_in(name).is_some());
+        if let Some(SampleStatus { name, version: 1.., .. }) =
+            earlier.filter(|it| it.files.is_empty() && !is_recount)
+        {
+            eprintln!(
+                "warning: the grid has nothing left of {name}, so it will have only the files that this sheet lists."
+            );
+        }
         if let Some(earlier) = earlier.filter(|it| !it.files.is_empty() && !is_recount) {
             let step = match self.replace {
                 true => Step::CountSheet,
@@ -287,6 +299,17 @@ impl Submit {
 
     /// Fails only if the grid would take no other sample either.
     async fn count_rows(&self, session: &Session<'_>, rows: &mut [Row]) -> anyhow::Result<()> {
+        let is_study = |row: &Row| matches!(&row.work, Ok(Work::Count(request, _)) if request.is_in_study);
+        if rows.iter().any(is_study)
+            && session.client.own_usage().await?.is_some_and(|it| it.quota.jobs_max.is_some())
+        {
+            let mut has_waited = false;
+            for row in rows.iter_mut().filter(|row| is_study(row)) {
+                until_quota_allows(&session.client, &mut has_waited).await?;
+                self.count_row(session, row).await?;
+            }
+            return Ok(());
+        }
         let is_small = |row: &Row| !matches!(&row.work, Ok(Work::Count(request, _)) if !request.is_small);
         for together in rows.chunk_by_mut(|one, next| is_small(one) && is_small(next)) {
             let counting = stream::iter(together).map(|row| self.count_row(session, row));
@@ -351,6 +374,21 @@ fn read_sheet(path: &Path) -> anyhow::Result<Vec<Listed>> {
         stated: sheet.checksums_of(cells),
     };
     Ok(sheet.samples().map(listed).collect())
+}
+
+/// A study may have more samples than its submitter may have jobs. Unfinished uploads are not waited for, since they never end.
+async fn until_quota_allows(client: &Client, has_waited: &mut bool) -> anyhow::Result<()> {
+    while let Some(usage) = client.own_usage().await?
+        && let Some(limit) = usage.quota.jobs_max
+        && usage.jobs >= limit
+        && usage.jobs as usize > usage.uploads.len()
+    {
+        if !std::mem::replace(has_waited, true) {
+            eprintln!("Waiting for jobs to end, since your quota allows {limit} at a time.");
+        }
+        tokio::time::sleep(RECHECK_EVERY).await;
+    }
+    Ok(())
 }
 
 async fn add_to_study(client: &Client, id: StudyId, params: String, rows: &[Row]) -> anyhow::Result<()> {

@@ -41,9 +41,17 @@ pub async fn publish(
     Json(new): Json<NewStudyPage>,
 ) -> JsonReply<PublishedAt> {
     let study = to_change(&operator, &text)?;
-    let old = operator.ledger.published_study(study.id).map(|(_, old)| old);
-    let version =
-        new.version.or(old.and_then(|old| old.versions.get_max().copied())).unwrap_or(study.version);
+    let old = study.publication();
+    let public = old.and_then(|old| old.versions.get_max().copied());
+    if let (None, Some(public), None) = (new.version, public, operator.ledger.published_study(study.id)) {
+        return Err(Cause::Conflict.because(format!(
+            "a restore has hidden this study, since version {public} may have been withdrawn. Name the version to publish, as in \
+             {}@{public}",
+            study.name
+        )));
+    }
+    // Correcting a title must not publish the samples that were added since.
+    let version = new.version.or(public).unwrap_or(study.version);
     let title = new.title.or(old.map(|old| old.page.title.clone())).unwrap_or_else(|| study.name.clone());
     let description = new.description.or(old.map(|old| old.page.description.clone())).unwrap_or_default();
     let authors = new.authors.or(old.map(|old| old.authors.clone())).unwrap_or_default();

@@ -190,6 +190,26 @@ fn samples_that_are_added_after_publishing_stay_private() {
 }
 
 #[test]
+fn a_submitter_with_a_quota_of_one_job_has_a_study_of_their_own() {
+    let scene = Scene::new(1);
+    scene.added("ann,a.fq,x", "");
+    let token = scene.json("token create ada --scope submit")["token"].take();
+    let as_ada = format!("--token {}", token.as_str().unwrap());
+    scene.run("assay quota set ada --jobs 1");
+    assert_eq!(scene.json(&format!("study status march {as_ada}"))["owner"], "root");
+    let id = scene.json("study status march")["id"].take();
+    for name in ["march", id.as_str().unwrap()] {
+        assert!(
+            scene.refusal(&format!("assay study delete {name} {as_ada}")).contains("another submitter's")
+        );
+    }
+    scene.added("ann,a.fq,x bo,b.fq,x cy,c.fq,x", &as_ada);
+    assert_eq!(scene.study(&format!("march {as_ada}")), (1, scene.counts(["a.fq", "b.fq", "c.fq"])));
+    assert_eq!(scene.study("march").1.len(), 1);
+    assert!(scene.refusal(&format!("assay study publish march {as_ada}")).contains("admin"));
+}
+
+#[test]
 fn a_sheet_with_no_study_goes_on_past_a_bad_file_and_blames_no_key() {
     let scene = Scene::new(1);
     scene.run("gzip < b.fq | head -c 100 > b.fq.gz");
