@@ -131,7 +131,7 @@ fn sync_tree(dir: &Path) -> io::Result<()> {
         }
         _ => Ok(()),
     };
-    in_parallel(entries.len() as u32, SYNCS_AT_ONCE, sync).map(drop)
+    in_parallel(entries.len() as u32, SYNCS_AT_ONCE.min(entries.len()), sync).map(drop)
 }
 
 /// Any folder on the way may be as new as `dir`. One that we may not read is not of our making.
