@@ -218,6 +218,7 @@ A limit was also often written into the documents where a few lines would have m
 | [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |
 | [forged-first-key](forged-first-key.md) | A thief could make workers take their own grid for another |
 | [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
+| [forgotten-keep-input-blames-a-key](forgotten-keep-input-blames-a-key.md) | A sheet that was repeated with `--keep-input` blamed a key that nobody had given |
 | [four-hosts-restore-forks](four-hosts-restore-forks.md) | Of four restored coordinators, the last to start could stay out |
 | [freed-room-refused](freed-room-refused.md) | A job was refused just after the operator had made room |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
@@ -232,6 +233,7 @@ A limit was also often written into the documents where a few lines would have m
 | [full-hosts-restored-in-one-backup](full-hosts-restored-in-one-backup.md) | A backup was called complete, and lacked a result, if full notaries were restored during it |
 | [full-owner-keeps-surplus](full-owner-keeps-surplus.md) | With small notaries, a reboot's surplus was never shed |
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
+| [further-lane-spoils-name](further-lane-spoils-name.md) | A further lane left two jobs of one name |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
 | [governor-with-one-server](governor-with-one-server.md) | A worker kept its owner's line full while two notaries were down |
@@ -412,6 +414,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
 | [older-reader-unmentioned](older-reader-unmentioned.md) | Sources and pipelines' datasets that 0.5.0 had misread drew no warning |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
+| [one-file-stops-a-sheet](one-file-stops-a-sheet.md) | One truncated file stopped a sheet |
 | [one-job-stops-every-leader](one-job-stops-every-leader.md) | A panic while one job was scheduled would have stopped every leader in turn |
 | [one-large-piece-stops-its-reader](one-large-piece-stops-its-reader.md) | One mapper's large piece got its honest readers stopped |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
