@@ -43,6 +43,8 @@ enum Relation {
     New,
 }
 
+type Related = (PathBuf, Relation);
+
 /// It reads each local file that has the size of one of the sample's.
 pub(super) async fn next_step(
     session: &Session<'_>,
@@ -80,7 +82,7 @@ pub(super) async fn next_step(
 fn relate(
     files: Vec<PathBuf>,
     mut unlisted: Vec<InputSummary>,
-) -> anyhow::Result<(Vec<(PathBuf, Relation)>, Vec<InputSummary>)> {
+) -> anyhow::Result<(Vec<Related>, Vec<InputSummary>)> {
     let (mut related, mut others) = (Vec::new(), Vec::new());
     for file in files {
         let local = LocalFile::inspect(&file).ok();
@@ -121,7 +123,7 @@ fn relate(
 
 fn step(
     sample: &SampleStatus,
-    related: &[(PathBuf, Relation)],
+    related: &[Related],
     unlisted: &[InputSummary],
     must_keep: bool,
 ) -> anyhow::Result<Step> {
