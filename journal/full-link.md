@@ -64,6 +64,10 @@ Below about 0.4 Mbit/s a share sends less than one quantum in a loan's time, and
 | A longer time than 4 s | It would fail again at another rate. |
 | **Wider while a save takes under three times as long as the quickest of its size** | It has no constant of time. |
 
+**It narrows by a quarter of each late part.** At first it narrowed by the whole. One client then filled only 76% of 1 Gbit/s to 40 real notaries of one core, with from 3 to 26 parts in flight:
+when a round of parts was late, the window closed altogether. A throwaway model of that grid, with saves of uneven length, gave 74% and 4 to 28 parts. Narrowing by a half gave 89%, and by a quarter 98%.
+The price is a longer queue, since the window now settles where four parts in five are late, and not one in two.
+
 A part that the notaries have already widens the window, and is not timed. Otherwise a resumed upload would find every real save slow.
 
 ## Wrong guesses

@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The window narrows when a part takes this many times as long as the quickest of its size.
 const QUEUEING_MAX: f64 = 3.0;
+/// It narrows by this share of each such part. By all of it, one slow round would close it, and the link would idle while it widens again.
+const NARROWING: f64 = 0.25;
 /// The narrowest window. The widest allows this much for each notary.
 const NARROW_PARTS: usize = 16;
 const NARROW_BYTES: usize = 256 << 20;
@@ -53,7 +55,7 @@ impl UploadWindow {
         self.parts -= 1;
         self.bytes -= bytes;
         let has_queued = took.is_some_and(|took| self.has_queued(bytes.max(1), took));
-        let step = if has_queued { -width_of(1, bytes) } else { width_of(1, bytes) };
+        let step = if has_queued { -NARROWING } else { 1.0 } * width_of(1, bytes);
         self.width = (self.width + step).clamp(1.0, self.width_max);
     }
 
@@ -90,7 +92,9 @@ mod tests {
             for quick in [Duration::from_millis(10), Duration::from_secs(1000)] {
                 let window = &mut UploadWindow::new(3, 4);
                 let widths = [1, 2, 2, 4, 4].map(|times| round(window, part_bytes, Some(times * quick)));
-                assert_eq!(widths, [1, 2, 3, 3, 1].map(|width| width * narrow));
+                assert_eq!(widths, [4, 8, 12, 12, 9].map(|quarters| quarters * narrow / 4));
+                let later = (0..4).map(|_| round(window, part_bytes, Some(4 * quick)));
+                assert_eq!(later.last(), Some(narrow));
             }
         }
     }
