@@ -186,15 +186,17 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
 
     /// Says how large a piece is and who holds it, in place of any earlier list. It does nothing to a piece that is
     /// here, so call [`forget`](Self::forget) first if other bytes are now wanted.
+    ///
+    /// Returns the holders that are no longer listed. They have probably left, which explains a failed dial better than a NAT does.
     pub fn list(
         &mut self,
         now: Duration,
         piece: u32,
         bytes: u64,
         holders: impl IntoIterator<Item = ListedHolder<H>>,
-    ) {
+    ) -> SmallVec<[H; 2]> {
         if self.is_here(piece) {
-            return;
+            return SmallVec::new();
         }
         self.unchoose(piece);
         let mut candidates = SmallVec::<[CandidateHolder<H>; 2]>::new();
@@ -205,8 +207,11 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
                 self.notaries.extend(is_notary.then_some(id));
             }
         }
+        let earlier = self.pieces[piece as usize].candidates.iter().map(|it| it.holder);
+        let unlisted: SmallVec<_> =
+            earlier.filter(|&id| candidates.iter().all(|it| it.holder != id)).collect();
         for holder in self.asked(piece) {
-            if candidates.iter().all(|candidate| candidate.holder != holder) {
+            if unlisted.contains(&holder) {
                 // Colluders could get themselves unlisted in turn, to keep the reader from an honest holder. So this
                 // counts as a failure.
                 self.failures.entry(holder).or_default().count += 1;
@@ -216,6 +221,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         self.pieces[piece as usize] = PieceState { bytes, is_here: false, candidates };
         self.assign(now, piece);
         self.asked(piece).into_iter().for_each(|holder| self.ensure_review(now, holder));
+        unlisted
     }
 
     /// The piece is here without a request: it is empty, cached, or the runner's own.

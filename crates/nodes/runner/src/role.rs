@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
+use assay_commitment::{NodeId, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_https::Error;
 use assay_protocol::{FetchCapability, Peer, Report, TableAck, ToRunner};
@@ -49,6 +49,9 @@ pub trait Role: Send + Sync {
         request: PieceRequest<'_>,
         queued: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error>;
+
+    /// This worker has left, so our failed dials say nothing of whether it can be dialled once it is back.
+    fn forget_failures(&self, _worker: NodeId) {}
 
     /// A request to this worker has failed, so the next must not use the same connection.
     fn start_afresh(&self, worker: &Peer);

@@ -287,7 +287,9 @@ impl Sim {
         if is_replaced {
             fetch.plan.forget(self.now, at);
         }
-        fetch.plan.list(self.now, at, piece.bytes, holders);
+        for gone in fetch.plan.list(self.now, at, piece.bytes, holders) {
+            self.forget_failed_dial(who, gone as NodeIndex);
+        }
     }
 
     /// A source's holders, in the reader's order of preference.

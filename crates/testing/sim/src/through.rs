@@ -57,6 +57,10 @@ impl Sim {
         }
     }
 
+    pub(crate) fn forget_failed_dial(&mut self, reader: NodeIndex, holder: NodeIndex) {
+        self.passing.failures.remove(&(reader, holder));
+    }
+
     pub(crate) fn passes(&self, notary: NodeIndex, job: JobId, ends: [NodeIndex; 2]) -> bool {
         let is_served = |end| {
             self.can_connect(end, notary)

@@ -158,7 +158,8 @@ impl<'a> FetchDriver<'a> {
         }
         holders.iter().for_each(|holder| self.note_addresses(holder));
         let holders = self.rank(want, holders);
-        self.plan.list(self.now(), slot as u32, want.name.bytes, holders);
+        let unlisted = self.plan.list(self.now(), slot as u32, want.name.bytes, holders);
+        unlisted.into_iter().for_each(|holder| self.fetcher.client.node.role.forget_failures(holder));
     }
 
     /// It is no longer known which piece belongs in a slot.

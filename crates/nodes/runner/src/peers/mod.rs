@@ -194,6 +194,10 @@ impl Role for Peers {
         Ok(Box::new(PeerReply { stream, request: Some(send), _in_use: in_use }))
     }
 
+    fn forget_failures(&self, worker: NodeId) {
+        self.through.forget_failures(worker);
+    }
+
     fn start_afresh(&self, worker: &Peer) {
         self.connections.retire(worker);
         self.through.note_failed_request(worker.id);

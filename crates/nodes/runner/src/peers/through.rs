@@ -51,6 +51,10 @@ impl ThroughNotaries {
         self.note(holder, |failures| failures.latest_dial = Some(Instant::now()));
     }
 
+    pub fn forget_failures(&self, holder: NodeId) {
+        self.failures.lock().unwrap().remove(&holder);
+    }
+
     /// The notary may be at fault as well as the holder.
     pub fn note_failed_request(&self, holder: NodeId) {
         self.note(holder, |failures| failures.salt = rand::random());

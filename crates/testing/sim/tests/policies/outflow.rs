@@ -4,7 +4,11 @@ use super::*;
 
 /// Three notaries of 2 Mbit/s, and sixty workers of 100.
 pub(super) fn behind_a_slow_link() -> Sim {
-    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    seeded_behind_a_slow_link(1)
+}
+
+pub(super) fn seeded_behind_a_slow_link(seed: u64) -> Sim {
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let notary = MachineModel { down_mbit: 2.0, up_mbit: 2.0, ..MachineModel::NOTARY };
     (0..3).for_each(|_| _ = grid.add_notary(notary));
     add(&mut grid, 60, MachineModel::HOME);

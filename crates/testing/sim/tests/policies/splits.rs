@@ -1,6 +1,9 @@
 //! Copies of the mappers' input, behind notaries whose links are scarce.
 
-use super::{outflow::behind_a_slow_link, *};
+use super::{
+    outflow::{behind_a_slow_link, seeded_behind_a_slow_link},
+    *,
+};
 
 const MAPPERS: u32 = 60;
 
@@ -29,7 +32,7 @@ fn the_input_leaves_once_although_the_whole_fleet_is_replaced() {
     for worker in grid.workers() {
         grid.power_off(worker, true);
         add(&mut grid, 1, MachineModel::HOME);
-        grid.run_for(Duration::from_secs(2));
+        grid.run_for(Duration::from_millis(1500));
     }
     assert!(!grid.job(job).stage_proven(1), "the job was to outlive its fleet");
     finish(&mut grid, job);
@@ -69,31 +72,32 @@ fn two_fifths_of_the_fleet_vanish_and_repairs_are_paced() {
     assert!(input_sent_times(&grid, job) < 1.15, "{}", input_sent_times(&grid, job));
 }
 
+/// Readers that had dialled a sleeping PC in vain used to ask it through the notaries' full link once it was back, so it seemed slow.
 #[test]
 fn pcs_that_are_back_from_a_night_are_holders_again() {
-    let mut grid = behind_a_slow_link();
-    let job = mapped(&mut grid);
-    let (sleepers, others): (Vec<_>, Vec<_>) = grid.workers().into_iter().partition(|it| it % 10 < 7);
-    sleepers.iter().for_each(|&it| grid.power_off(it, false));
-    grid.run_for(MINUTE);
-    let morning = grid.now();
-    sleepers.iter().for_each(|&it| grid.restart(it));
-    grid.run_for(MINUTE / 4);
-    let sent = input_sent_times(&grid, job);
-    assert!(sent < 1.35, "{sent}");
+    for seed in 1..=6 {
+        let mut grid = seeded_behind_a_slow_link(seed);
+        let job = mapped(&mut grid);
+        let (sleepers, others): (Vec<_>, Vec<_>) = grid.workers().into_iter().partition(|it| it % 10 < 7);
+        sleepers.iter().for_each(|&it| grid.power_off(it, false));
+        grid.run_for(MINUTE);
+        let before_morning = copies(&grid, job).len();
+        sleepers.iter().for_each(|&it| grid.restart(it));
+        grid.run_for(MINUTE / 4);
+        let sent = input_sent_times(&grid, job);
+        assert!(sent < 1.35, "{seed}: {sent}");
 
-    // Only those who slept have the input now. Nothing has been copied to them since, but for a split whose holder was passed over for
-    // a rival. That copy counts as input sent again.
-    let since = |all: Vec<Assigned>| all.into_iter().filter(|it| it.at >= morning);
-    let copied: Vec<_> = since(copies(&grid, job)).filter(|it| sleepers.contains(&it.who)).collect();
-    for copy in &copied {
-        let reruns = since(attempts(&grid, job, 0, AttemptKind::Restore)).filter(|it| it.task == copy.task);
-        assert!(reruns.count() >= 2, "{copy:?}");
+        // Only those who slept have the input now, and nothing has been copied to them since.
+        let copied = &copies(&grid, job)[before_morning..];
+        assert!(copied.iter().all(|it| !sleepers.contains(&it.who)), "{seed}: {copied:?}");
+        others.iter().for_each(|&it| grid.kill(it, true));
+        finish(&mut grid, job);
+        assert!(
+            input_sent_times(&grid, job) < sent + 0.1,
+            "{seed}: {sent}, and then {}",
+            input_sent_times(&grid, job)
+        );
     }
-    others.iter().for_each(|&it| grid.kill(it, true));
-    finish(&mut grid, job);
-    let in_all = input_sent_times(&grid, job) + copied.len() as f64 / f64::from(MAPPERS);
-    assert!(in_all < sent + 0.1, "{sent}, and then {in_all}");
 }
 
 #[test]
