@@ -64,6 +64,14 @@ In [the run of 0.5 TB](where-time-goes.md), all 1,920 reducers started at once. 
 With both, and [the new widths](widths.md), that simulated job has about 390 of 1,128 reducers under way during its upload. It takes 790 s against 779 (three seeds and two, with a review every 2.5 s), and makes 930 outputs again, against 1,530.
 Its window stays wide afterwards. A worker leaves every 4.5 s, so some mapper is nearly always being made again, and reducers end in waves.
 
+## The last reads
+A tenth of `tidewater-1g` ended with ten minutes in which a few seals got nothing. We suspected their holders' NATs. A trace showed that five of them had one holder, for two reasons:
+
+- **An output that waits for the link is asked of nobody,** so its holder looked idle, and the same fast lines were chosen again and again. In a paced shuffle, placement now counts what a worker has had of the stage. That also does the work of the quotas that such a shuffle lacks.
+- **A holder's second output waited until the end of the job.** Reads are in a fair queue, whose time passed only when a holder's second read began. Here nearly every holder is new. Now it passes with each read.
+
+Together they took seeds 1 and 2 from 22,608 and 22,547 s to 21,975 and 22,596, and seed 3 takes 21,737. [The upload's window](full-link.md#the-window) gained about 100 s of that.
+
 ## What failed, and wrong guesses
 - **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
   as fast as they go. `miniature` with 30 fleets an hour took 746 s, against 403 before and 268 with the copies. The two landed together.
@@ -81,8 +89,6 @@ Its window stays wide afterwards. A worker leaves every 4.5 s, so some mapper is
 
 ## What is left
 - A notary still runs each reducer whose seal a liar has broken. That is nearly all of the notaries' share of the work.
-- A slow notary's last reads still end the job late, unless it [withdraws](slow-notaries.md), which the simulator does not model.
-- With no quotas, a fast worker may hold ten mappers' outputs while most hold none. What that gives an attacker with fast lines was not measured.
 - A stage's size is its median output's. Real graph tasks' outputs are skewed, which the simulated ones are not, so the real window will be wider than meant.
 - The link still idles for some minutes after the upload and at the end. `tidewater-4x` was not run again.
 - The first reducers of a pipe fetch for some minutes in vain.

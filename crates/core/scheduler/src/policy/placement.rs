@@ -343,7 +343,15 @@ impl<'a> PlacementSearch<'a> {
         };
         let candidates =
             std::iter::once(first).chain(runners).enumerate().take_while(is_compared).map(|(_, it)| it);
-        let timed = candidates.map(|runner| (self.delivery_s(runner, compute_s), runner));
+        // A paced shuffle's outputs wait unasked for, so their holders look idle, and the same few would be chosen again and again.
+        let Self { state, job, task: TaskId { stage, .. }, .. } = *self;
+        let is_paced = pace::is_paced(state, job, job.pipeline.shuffled_to(stage).unwrap_or(stage));
+        let earlier_s = |runner: &RunnerState| {
+            let given = state.stage(job.id, stage).given.get(&runner.id()).filter(|_| is_paced);
+            given
+                .map_or(0.0, |&tasks| f64::from(tasks) * self.cost.uplink as f64 / runner.uplink.share_rate())
+        };
+        let timed = candidates.map(|runner| (earlier_s(runner) + self.delivery_s(runner, compute_s), runner));
         timed.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, runner)| runner)
     }
 

@@ -135,6 +135,8 @@ pub(crate) struct StageState {
     pub computed: (Duration, u32),
     /// If it reads a shuffle, how long its attempts have taken with their fetching, once every mapper had committed.
     pub lead_time: RecentMedian<Duration>,
+    /// How long its seals have taken, by the account that they read from.
+    pub seal_time: RecentMedian<Duration>,
     /// When the attempts that finished last were started.
     pub finishers_started: RecentMedian<Duration>,
     /// When the last of them finished.
@@ -358,9 +360,11 @@ impl JobState {
 
     pub fn dequeue(&mut self, pool: SlotPool, queued: Queued) {
         let was_there = self.queues[pool as usize].remove(&queued);
-        let stage = self.stage_mut(queued.task.stage);
+        let (others, stage) = (self.queues[pool as usize].len(), self.stage_mut(queued.task.stage));
         stage.queued -= u32::from(was_there && queued.is_first_try());
-        stage.read_order.advance_to(queued.tag);
+        if is_ordered_read(queued.kind) {
+            stage.read_order.advance_to(queued.tag, others + 1);
+        }
     }
 
     /// Takes these stages' needs out of the queues. Their tasks must then be reconsidered.

@@ -16,8 +16,10 @@ use crate::params::BATCH_TASKS;
 /// The fair queue of one stage's outputs. Each read gets a tag in virtual time, and the least tag goes first.
 #[derive(Default)]
 pub(crate) struct ReadOrder {
-    /// The greatest tag of a read that has been started.
+    /// The virtual time. It is at least the tag of every read that has been started.
     now: Duration,
+    /// How long the read that was tagged last takes.
+    transfer: Duration,
     flows: BTreeMap<NodeId, Flow>,
 }
 
@@ -35,7 +37,7 @@ impl ReadOrder {
     pub fn tag(&mut self, holder: NodeId, transfer: Duration) -> Duration {
         let free_at = &mut self.flows.entry(holder).or_default().free_at;
         let start = self.now.max(*free_at);
-        *free_at = start.saturating_add(transfer);
+        (*free_at, self.transfer) = (start.saturating_add(transfer), transfer);
         start
     }
 
@@ -50,9 +52,10 @@ impl ReadOrder {
         *tag
     }
 
-    /// Notes that the read with this tag has left the queue.
-    pub fn advance_to(&mut self, tag: Duration) {
-        self.now = self.now.max(tag);
+    /// Notes that the read with this tag has left a queue of so many. Time passes even if that was its holder's first, or a stream
+    /// of new holders would keep every second output waiting until the job's end.
+    pub fn advance_to(&mut self, tag: Duration, queued: usize) {
+        self.now = self.now.saturating_add(self.transfer.div_f64(queued.max(1) as f64)).max(tag);
     }
 }
 
@@ -74,8 +77,20 @@ mod tests {
         };
         assert_eq!(tags(&mut order, fast, 1), [0, 1, 2]);
         assert_eq!(tags(&mut order, slow, 4), [0, 4, 8]);
-        order.advance_to(Duration::from_secs(4));
+        order.advance_to(Duration::from_secs(4), 6);
         assert_eq!(tags(&mut order, late, 1), [4, 5, 6]);
+    }
+
+    #[test]
+    fn a_holders_second_output_is_not_passed_by_newcomers_for_ever() {
+        let (mut order, transfer) = (ReadOrder::default(), Duration::from_secs(100));
+        let [_, second] = [(); 2].map(|()| order.tag(NodeId::from_bytes([0; 32]), transfer));
+        let passes = |&newcomer: &u8| {
+            let tag = order.tag(NodeId::from_bytes([newcomer; 32]), transfer);
+            order.advance_to(tag, 10);
+            tag < second
+        };
+        assert_eq!((1..100).take_while(passes).count(), 10);
     }
 
     #[test]
