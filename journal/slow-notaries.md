@@ -3,7 +3,7 @@
 - **Problem.** One of eight notaries at a tenth of its line made a job 4.5 times as long, and a dead one 1.1 times. Three eighths of all saves waited for its copy, and it kept its part of the reads and seals.
 - **Decision.** Notaries compare the times of their writes to each other ([`laggards`](../crates/infra/store/src/laggards.rs)). One of which two complain [withdraws](withdrawal.md), so clients, workers and the scheduler see a death, which they already handle. The other notaries write to it last, and still read and count its copies.
 - **Result.** 1.2 times as long, with a third or a tenth of its line.
-- **Status.** Current. It does not notice a slow processor, or a line that is slow only outwards.
+- **Status.** Current. It does not notice a slow processor, or a line that is slow only outwards. For those, [the last seals get rivals](#rivals-for-the-last-seals).
 
 ## Measurements
 Eight notaries with a line of 8 Mbit/s each, 16 workers on 100/20, and 400 Mbases of natural reads. `tc` slows both directions of one notary's port, with 200 ms of buffer. Every job gave the reference's root.
@@ -44,7 +44,19 @@ Only the last was built.
 
 It returns once it has caught up with what it missed, which a line that is still slow does not do while the writes go on. After ten minutes it is tried again in any case.
 
+## Rivals for the last seals
+A notary that is slow and does not withdraw gets no more seals than another has. So it costs little until the end, when it still has those. Once no read is queued, a seal now [gets a rival](../crates/core/scheduler/src/policy/redo/notaries.rs)
+on a notary with less to do, if it has over twice as long to go as a whole one usually takes. While it fetches, most of its notary's other seals must be as slow, or its holder is the likelier cause.
+
+| Simulated, where no notary withdraws | Without | With |
+|---|---|---|
+| One notary of three computes at a ten-thousandth of the others' speed: seconds for the second half of 60 seals | 525 | under 180, which the test asserts |
+| `miniature` with one of three at a tenth of its line, mean of four seeds | 353 | 335 |
+| The same with its cores at a fiftieth, mean of three | 239 | 239 |
+
+We did not make a slow processor a reason to withdraw: such a notary still serves and stores, which is most of what it does on 1 Gbit/s. None of this ran on real processes.
+
 ## Left to do
-- A slow processor. The client sends such a notary fewer parts, since it prefers the owner with fewer under way, but its seals are still late only if it is silent.
+- A slow processor still delays the tasks that its notary runs, and the parts that it takes in. Nobody tells the operator.
 - A fault in a phase without writes shows only when the first tables are saved.
 - Notaries whose store is a bucket do not write to each other.

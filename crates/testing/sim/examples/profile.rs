@@ -96,6 +96,9 @@ struct Options {
     /// One notary's link carries this share of what it says
     #[arg(long)]
     slow_notary: Option<f64>,
+    /// One notary's cores have this share of the others' speed
+    #[arg(long)]
+    slow_notary_cores: Option<f64>,
     /// Each notary's cores
     #[arg(long)]
     notary_cores: Option<u32>,
@@ -214,6 +217,7 @@ impl Options {
         profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
         (profile.sites, profile.slow_notary) = (self.sites, self.slow_notary);
+        profile.slow_notary_cores = self.slow_notary_cores;
         profile.churn_per_hour = self.churn.unwrap_or(profile.churn_per_hour);
         profile.exodus =
             self.exodus.as_ref().map(|it| Exodus { share: it[0], at_s: it[1], for_s: it.get(2).copied() });

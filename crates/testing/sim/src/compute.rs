@@ -32,7 +32,8 @@ impl Sim {
             }
             _ => 0.0,
         } / f64::from(stage.tasks)
-            * self.jobs[&job].scale(task);
+            * self.jobs[&job].scale(task)
+            / node.machine.core_speed;
         if kind.runs_kernel() {
             let JobModel { input_bytes, stages, .. } = &self.jobs[&job].model;
             let of_stage =

@@ -12,6 +12,8 @@ use assay_protocol::Reach;
 pub struct MachineModel {
     /// How many tasks it can compute at once.
     pub cores: u32,
+    /// Their speed, as a multiple of the usual.
+    pub core_speed: f64,
     /// Its downlink, in Mbit/s.
     pub down_mbit: f64,
     /// Its uplink, in Mbit/s.
@@ -24,8 +26,14 @@ pub struct MachineModel {
 
 impl MachineModel {
     /// A volunteer's PC, with more disk than any job needs.
-    pub const HOME: Self =
-        Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50, reach: Reach::Open };
+    pub const HOME: Self = Self {
+        cores: 2,
+        core_speed: 1.0,
+        down_mbit: 100.0,
+        up_mbit: 20.0,
+        disk_bytes: 1 << 50,
+        reach: Reach::Open,
+    };
     /// A server in a data centre.
     pub const NOTARY: Self =
         Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX, ..Self::HOME };

@@ -58,6 +58,8 @@ pub struct Profile {
     pub notary: MachineModel,
     /// The first notary's link carries this share of what it says.
     pub slow_notary: Option<f64>,
+    /// Its cores have this share of the others' speed.
+    pub slow_notary_cores: Option<f64>,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
     /// Many of them may go at once.
@@ -216,6 +218,7 @@ impl Profile {
             churn_per_hour: 0.2 * 3600.0 / unchecked_seconds,
             liars: Liars::Listed(vec![Behaviour::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
             slow_notary: None,
+            slow_notary_cores: None,
             exodus: None,
             has_failing_lines: false,
             liars_rejoin_every: None,

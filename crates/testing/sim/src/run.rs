@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Behaviour, EtaErrors, NodeIndex, Sim, Spread, TimelineRow, WireOverhead,
+    Behaviour, EtaErrors, MachineModel, NodeIndex, Sim, Spread, TimelineRow, WireOverhead,
     profile::{Liars, Pace, Profile, Start, tidewater_job},
     roofline::{Demand, Links, Roofline, SERVER_OVERHEAD},
 };
@@ -295,9 +295,8 @@ impl<'a> Running<'a> {
         }
         run.dormant_liars = run.hostile.clone();
         run.grid.step();
-        if let Some(share) = profile.slow_notary {
-            run.grid.set_machine(0, profile.notary.with_links_times(share));
-        }
+        let [line, core_speed] = [profile.slow_notary, profile.slow_notary_cores].map(|it| it.unwrap_or(1.0));
+        run.grid.set_machine(0, MachineModel { core_speed, ..profile.notary.with_links_times(line) });
         run
     }
 

@@ -15,11 +15,13 @@
 //!
 //! Where lines are idle a fresh attempt costs next to nothing, and blames nobody ([`idle_lines`]). A worker that plainly keeps its outputs
 //! from the notaries is not weighed at all ([`withheld`]). A user's task may simply be longer than the others ([`long_tasks`]).
+//! A slow notary is compared with the others ([`notaries`]).
 
 pub(crate) mod attempts;
 pub(crate) mod cut_off;
 pub(crate) mod idle_lines;
 pub(crate) mod long_tasks;
+pub(crate) mod notaries;
 pub(crate) mod outputs;
 pub(crate) mod withheld;
 

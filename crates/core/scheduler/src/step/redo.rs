@@ -14,7 +14,7 @@ use crate::{
         estimate, needs, outsized, pace,
         placement::{self, Placement, Share},
         reach,
-        redo::{attempts as lateness, cut_off, idle_lines, outputs},
+        redo::{attempts as lateness, cut_off, idle_lines, notaries, outputs},
         retry, seals,
     },
     state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
@@ -47,6 +47,9 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeI
     for id in state.attempts.keys().copied().collect::<Vec<_>>() {
         if let Some(job) = state.attempts.get(&id).and_then(|attempt| ledger.running_job(attempt.job)) {
             if state.attempts[&id].pool == SlotPool::Notary {
+                if notaries::is_lagging(state, job, &state.attempts[&id]) {
+                    state.mark_late(id);
+                }
                 withheld::review(state, ledger, job, id);
             }
             if state.attempts.contains_key(&id) {

@@ -2,7 +2,7 @@
 
 use assay_commitment::NodeId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::AttemptId;
+use assay_protocol::{AttemptId, AttemptKind};
 
 use super::attempts;
 use crate::{
@@ -53,9 +53,12 @@ pub(crate) fn note_outcome(state: &mut State, job: &Job, id: AttemptId) {
     let Some(rate) = withheld::rate_of_read(state, job, attempt) else { return };
     let holders = state.holders(job, seals::first_read(job, attempt.task, attempt.kind));
     let workers: Vec<_> = holders.filter(|it| !it.is_notary()).map(|it| (it.id(), it.account)).collect();
-    let (now, task) = (state.now, attempt.task);
+    let (now, &AttemptState { task, kind, started, .. }) = (state.now, attempt);
     state.task_mut(job.id, task).has_starved_a_notary = false;
     let [(sender, account)] = workers[..] else { return };
+    if kind == AttemptKind::Seal {
+        state.stage_mut(job.id, task.stage).seal_time.push(account, now - started);
+    }
     let served = &mut state.job_mut(job.id).served;
     served.rate.push(account, rate);
     served.last_at = now;

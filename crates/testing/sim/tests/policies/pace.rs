@@ -85,3 +85,30 @@ fn a_large_fleet_is_not_all_timed_over_a_scarce_link() {
     });
     assert!(timing_bytes[0] > 0 && timing_bytes[1] < timing_bytes[0] * 5 / 4, "{timing_bytes:?}");
 }
+
+#[test]
+fn a_notary_with_a_slow_line_or_processor_does_not_keep_the_last_seals() {
+    let usual = MachineModel { down_mbit: 2.0, up_mbit: 2.0, ..MachineModel::NOTARY };
+    for slow in [MachineModel { down_mbit: 0.1, ..usual }, MachineModel { core_speed: 1e-4, ..usual }] {
+        let mut grid = behind_a_slow_link();
+        let job = grid.submit(job(1e9, 20, 60));
+        wait(&mut grid, |grid| grid.job(job).counts(1).proven >= 30);
+        grid.set_machine(0, slow);
+        let slowed = grid.now();
+        wait(&mut grid, |grid| grid.job(job).stage_proven(1));
+        // The two others need 140 s for all that is left.
+        assert!(grid.now() - slowed < Duration::from_secs(180), "{:?} with {slow:?}", grid.now() - slowed);
+        finish(&mut grid, job);
+    }
+}
+
+#[test]
+fn reducers_are_spread_over_an_idle_fleet() {
+    let mut grid = behind_a_slow_link();
+    let job = run(&mut grid, job(4e9, 60, 120));
+    let mut given = BTreeMap::<_, u32>::new();
+    attempts(&grid, job, 1, AttemptKind::Produce)
+        .iter()
+        .for_each(|it| *given.entry(it.who).or_default() += 1);
+    assert!(given.values().all(|&reducers| reducers <= 3), "{given:?}");
+}
