@@ -20,6 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::SignedAck;
 use crate::{
     Client, TidewaterPlanner,
+    cli::rough_time,
+    link_time::SavedSizes,
     params::PARTS_TOLD_EVERY,
     plan::{InputSample, bases, narrow, pipes},
 };
@@ -30,7 +32,7 @@ const PARTS_AT_ONCE_MAX: usize = 4096;
 /// The parts that have been saved, and that the coordinators have yet to be told of.
 #[derive(Default)]
 pub(crate) struct SavedParts {
-    untold_and_bytes: Mutex<(Vec<SignedAck>, u64)>,
+    untold_and_bytes: Mutex<(Vec<SignedAck>, SavedSizes)>,
     /// The plain parts that have been cut, if they may wait to be grouped.
     pub cut_bytes: Arc<AtomicU64>,
 }
@@ -39,12 +41,12 @@ impl SavedParts {
     pub fn add(&self, ack: &SignedAck) {
         let (untold, bytes) = &mut *self.untold_and_bytes.lock().unwrap();
         untold.push(ack.clone());
-        *bytes += ack.body.unpacked_bytes();
+        bytes.add(ack.body.piece.bytes, ack.body.unpacked_bytes());
     }
 
     /// The unpacked size of all that have been saved, or are being grouped.
     fn bytes(&self) -> u64 {
-        self.untold_and_bytes.lock().unwrap().1.max(self.cut_bytes.load(Relaxed))
+        self.untold_and_bytes.lock().unwrap().1.unpacked_bytes.max(self.cut_bytes.load(Relaxed))
     }
 
     /// The next to tell of. They stay here until the answer has come, since a call may be dropped.
@@ -87,7 +89,7 @@ impl EarlyWork<'_> {
             loop {
                 sleep(PARTS_TOLD_EVERY).await;
                 if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), false) {
-                    self.tell(&plan, &mut begun).await;
+                    self.tell(&plan, &mut begun, began).await;
                 }
             }
         };
@@ -98,10 +100,10 @@ impl EarlyWork<'_> {
         if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), true) {
             if self.sources.is_some_and(|sources| sources > 1) {
                 // Nobody else will tell of this source's parts, and the other sources may take days.
-                while self.tell(&plan, &mut begun).await {}
+                while self.tell(&plan, &mut begun, began).await {}
             } else if begun.is_some() {
                 // The submission follows at once, and has them all. They only need not wait while it is checked.
-                let _ = timeout(PARTS_TOLD_EVERY, self.tell(&plan, &mut begun)).await;
+                let _ = timeout(PARTS_TOLD_EVERY, self.tell(&plan, &mut begun, began)).await;
             }
         }
         Ok((saved, begun))
@@ -139,8 +141,16 @@ impl EarlyWork<'_> {
             .filter(|_| is_due || begun.is_some())
     }
 
+    fn result_in_s(&self, elapsed: Duration) -> Option<u64> {
+        let (saved, sources) =
+            (self.saved.untold_and_bytes.lock().unwrap().1, self.sources.unwrap_or(1).into());
+        let of_files = self.progress.length().map(|all| self.progress.position() as f64 / all as f64);
+        let declared = |bases| (4 * saved.unpacked_bytes * sources) as f64 / bases as f64;
+        saved.result_in_s(elapsed, of_files.or(self.declared_bases.map(declared))?, sources, self.fleet)
+    }
+
     /// Tells the coordinators of the next parts, and returns whether they have answered, and there are more.
-    async fn tell(&self, plan: &EarlyPlan, begun: &mut Option<Pipeline>) -> bool {
+    async fn tell(&self, plan: &EarlyPlan, begun: &mut Option<Pipeline>, began: Instant) -> bool {
         let parts = self.saved.untold();
         if parts.is_empty() && begun.is_none() {
             return false;
@@ -151,8 +161,11 @@ impl EarlyWork<'_> {
         let extension = Extension { pipeline, parts, split_bytes, expected_bytes };
         match self.client.extend_upload(self.upload.id, &extension).await {
             Ok(work) => {
-                self.progress
-                    .set_message(format!("mapped {} of {} splits so far", work.mapped, work.mappers));
+                let left = self
+                    .result_in_s(began.elapsed())
+                    .map(|it| format!("; the result in about {}", rough_time(it)));
+                let (mapped, mappers, left) = (work.mapped, work.mappers, left.unwrap_or_default());
+                self.progress.set_message(format!("mapped {mapped} of {mappers} splits so far{left}"));
                 *begun = Some(work.pipeline);
             }
             Err(error) if error.is_transient() => return false,
