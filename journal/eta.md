@@ -178,9 +178,44 @@ So the aim of 80% is **missed with a slow notary and with the heaviest churn.** 
 - **Further rounds of repairs,** as the logarithm of the expected losses, fitted no better than one round.
 - The same form fitted `homes` and `pilot` worse than the old one, so they keep that.
 
+## The link's own pace
+
+At full size that sum was within a quarter in only 58 to 75% of the readings. It left out the last read, which one home line takes minutes to send. And once [a slow notary's last seals had rivals](slow-notaries.md#rivals-for-the-last-seals), its second term was wrong.
+It has been replaced by this:
+
+- the bytes left, at the share of the link that the job has had **while reads were queued**. That is a moving average over a third of the job, and starts at 85%;
+- half of the last read's time on a typical line, or the longest seal's own time once all have begun;
+- `ln √(1 + x²)` waits for a silent worker and repairs, where `x` such losses are expected during one. That is next to nothing for a few, since the likeliest end has none.
+
+We replayed 38 recorded runs through four forms of the last term, and a few values of each weight. The table has the mean share of ETAs within a quarter. *Before* has the same scheduler, and the seeds that were fitted to.
+
+| Simulated | Before | Replayed | On other seeds |
+|---|---|---|---|
+| A tenth of `tidewater-1g`; with one notary of three at a tenth of its link | 94%; 50% | 97%; 98% | 98% |
+| The same tenth at 10 Gbit/s | 77% | 81% | |
+| `commons` | 83% | 87% | |
+| `miniature` | 86% | 87% | 92% |
+| The same with such a notary | 49% | 79% | 84% |
+| The same with 30 fleets an hour | 28% | **44%** | |
+
+**The heaviest churn still misses the aim.** Such a job of two minutes ends with from 15 to 50 s of repairs, and nothing tells which.
+For the same reason some runs of `miniature` are poor: a holder falls silent in the last seconds, which adds an eighth to the job.
+
+## During an upload
+
+What the seals will read follows from how well the reads group, since both grow with their diversity:
+
+| Bytes a base | `natural` | `ocean` | `soil` |
+|---|---|---|---|
+| [Grouped reads](read-coder.md) | 0.042 | 0.099 | 0.161 |
+| [What seals read](packed-witness.md) | 0.063 | 0.140 | 0.253 |
+| The ratio | 1.50 | 1.41 | 1.57 |
+
+So the client adds one and a half times the grouped input, at 90% of the stated link, to what its upload has left, and shows that in its progress bar. These are three synthetic samples, and real reads may have another ratio.
+
 ## What it cannot see
 
-- **An upload.** There is no ETA until the job is acknowledged. `job submit` says beforehand what the link needs.
+- **An upload of plain parts,** of unknown size, or to a link whose rate was not stated. The coordinators have no ETA until a job is acknowledged.
 - **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail.
 - **The computing of a user's stage, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
 - **The time before a new leader.** The history is soft state. After a failover there is no ETA for some seconds, and then a noisier one.

@@ -9,7 +9,7 @@
 //! - **The critical path.** Near the end the fleet is idle, and its capacity says nothing. The slowest line must still send
 //!   what it owes, then the tasks that wait for it must run, and their outputs must cross the bottleneck.
 //!
-//! Behind a scarce link, a job ends with its slowest notary's reads. A job in passes is judged by its bottleneck and its pauses so far, and one that waits for its turn by the jobs ahead of it.
+//! Behind a scarce link, the bytes left go at the pace that the link has shown while reads waited for it. A job in passes is judged by its bottleneck and its pauses so far, and one that waits for its turn by the jobs ahead of it.
 //! All allow for the job's last task, and where workers leave, for doing one of the last again.
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::needs::ResourceItem;
 pub(crate) use self::needs::{LastReads, ResourceNeeds};
 pub use self::{busy::Busy, needs::Resource};
+use crate::params::FRESH_ATTEMPT_MIN;
 
 /// How often a job is measured.
 const PERIOD: Duration = Duration::from_millis(250);
@@ -34,6 +35,8 @@ const WINDOW_MAX: Duration = Duration::from_secs(30 * 60);
 const SAMPLES_PER_WINDOW: u32 = 32;
 /// A job that uses less than this share of every resource is as good as stalled, and gets no ETA.
 const UTILIZATION_MIN: f64 = 1e-3;
+/// The share of a full link that brings a job forward, until that has been measured. Headers and lost reads take the rest.
+const LINK_SHARE_ASSUMED: f64 = 0.85;
 
 /// The leader's estimate for one running job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,8 @@ pub(crate) struct Forecaster {
     peak_rates: [f64; Resource::ALL.len()],
     /// What the job needs of the resource that it needs most: in all, and still.
     needed_s: (f64, f64),
+    /// The share of the notaries' inbound link that it has had while its reads were queued.
+    link_share: Option<f64>,
     latest: Option<Forecast>,
     /// The measurement on which that rests, and its time.
     previous: Option<(Duration, ResourceNeeds)>,
@@ -112,11 +117,12 @@ impl Forecaster {
         // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. Each
         // figure covers some of that task already.
         let last_task_s = 0.75 * tail_s;
-        let eta_s = working_s(&usages, workload.slowest_line_s).map(|working_s| match workload.last_reads {
-            Some(last) => {
-                behind_a_scarce_link_s(&usages, working_s, last, workload.repair_s).max(last_task_s)
-            }
-            None => working_s + last_task_s,
+        let link_share = self.measure_link(now, &workload);
+        let eta_s = working_s(&usages, workload.slowest_line_s).map(|[workers_s, notaries_s]| match workload
+            .last_reads
+        {
+            Some(last) => ended_s(workers_s.max(crossing_s(&usages) / link_share), last, workload.repair_s),
+            None => workers_s.max(notaries_s) + last_task_s,
         });
         let eta_s = eta_s.map(|eta_s| eta_s.ceil().max(1.0) as u64);
         self.latest = Some(Forecast {
@@ -146,6 +152,22 @@ impl Forecaster {
         self.began = self.began.max(Some(now.saturating_sub(4 * WINDOW_MIN)));
         self.latest.iter_mut().for_each(|latest| latest.eta_s = Some(eta_s.ceil() as u64));
         eta_s
+    }
+
+    /// A moving average over a third of the time that the link needs for the job. A pause for any other cause is left out.
+    fn measure_link(&mut self, now: Duration, workload: &ResourceNeeds) -> f64 {
+        let share = self.link_share.get_or_insert(LINK_SHARE_ASSUMED);
+        let is_full = |it: &ResourceNeeds| it.last_reads.is_some_and(|reads| reads.are_queued);
+        if let Some((at, then)) =
+            self.previous.as_ref().filter(|(_, then)| is_full(then) && is_full(workload))
+        {
+            let (items, link) = (workload.items(Resource::NotariesInbound), Resource::NotariesInbound);
+            let possible = workload.capacity(link) * (now - *at).as_secs_f64();
+            let weight = 3.0 * possible / items.iter().map(|it| it.size).sum::<f64>();
+            let arrived = done(items, items) - done(items, then.items(link));
+            *share += if possible > 0.0 { weight.min(1.0) * (arrived / possible - *share) } else { 0.0 };
+        }
+        share.clamp(UTILIZATION_MIN, 1.0)
     }
 
     fn busy(&self, now: Duration, workload: &ResourceNeeds) -> Busy {
@@ -212,8 +234,8 @@ fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
     if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
 }
 
-/// The longer of the bottleneck and the critical path. `None` if the job is as good as stalled.
-fn working_s(usages: &[ResourceUsage], slowest_line_s: f64) -> Option<f64> {
+/// The longer of the workers' bottleneck and the critical path, and then the notaries' bottleneck. `None` if the job is as good as stalled.
+fn working_s(usages: &[ResourceUsage], slowest_line_s: f64) -> Option<[f64; 2]> {
     let most = |figure: fn(&ResourceUsage) -> f64| usages.iter().map(figure).fold(0.0, f64::max);
     let of = |resource, figure: fn(&ResourceUsage) -> f64| {
         usages.iter().find(|it| it.resource == resource).map_or(0.0, figure)
@@ -228,21 +250,26 @@ fn working_s(usages: &[ResourceUsage], slowest_line_s: f64) -> Option<f64> {
     let notaries_s =
         both(|it| it.left_s) / both(|it| it.utilization).clamp(recent, 1.0_f64.max(recent)).midpoint(peak);
     let path_s = slowest_line_s + most(|it| it.held_up_s);
-    (recent >= UTILIZATION_MIN).then(|| workers_s.max(notaries_s).max(path_s))
+    (recent >= UTILIZATION_MIN).then_some([workers_s.max(path_s), notaries_s])
 }
 
-/// The time left of a job that needs `working_s` by its bytes. The weights were fitted to simulated runs (`journal/eta.md`).
-fn behind_a_scarce_link_s(usages: &[ResourceUsage], working_s: f64, last: LastReads, repair_s: f64) -> f64 {
-    let inbound = usages.iter().find(|it| it.resource == Resource::NotariesInbound);
-    // Headers and lost reads take some of the link for good. Any more that it has lacked was a pause.
-    let reading_s =
-        inbound.map_or(0.0, |it| it.left_s / it.utilization.max(0.8 * it.share_rated).max(UTILIZATION_MIN));
-    // A slow notary is given reads to the last, and has them left when the others are done.
-    let lag_s = 0.75 * (last.slowest_notary_s - last.usual_notary_s);
-    // A repair mostly overlaps with the other reads, or goes to a notary. The wait for a silent worker does neither.
-    let loss_s = if repair_s > 0.0 { last.notice_s + repair_s / 4.0 } else { 0.0 };
-    (working_s.max(reading_s) + lag_s).max(last.slowest_notary_s)
-        + (last.losses_per_s * loss_s).min(1.0) * loss_s
+/// The time for which the notaries' links are still needed: outwards at their best pace, and then inwards at their stated rate.
+fn crossing_s(usages: &[ResourceUsage]) -> f64 {
+    let seconds = |it: &ResourceUsage| match it.resource {
+        Resource::NotariesOutbound => it.left_s,
+        Resource::NotariesInbound => it.left_s / it.share_rated.max(UTILIZATION_MIN),
+        _ => 0.0,
+    };
+    usages.iter().map(seconds).sum()
+}
+
+/// The time left of a job behind a scarce link, which needs `working_s` by its bytes. `journal/eta.md` has how the form was chosen.
+fn ended_s(working_s: f64, last: LastReads, repair_s: f64) -> f64 {
+    // The last read overlaps with the others for about half of its time.
+    let read_s = (working_s + last.last_s / 2.0).max(last.last_s);
+    // Where under one loss is expected meanwhile, the likeliest end has none. Many take rounds, as each repair may be lost in turn.
+    let loss_s = if repair_s > 0.0 { last.notice_s + repair_s } else { 0.0 };
+    read_s + (last.losses_per_s * loss_s).hypot(1.0).ln() * loss_s + FRESH_ATTEMPT_MIN.as_secs_f64() / 2.0
 }
 
 #[cfg(test)]
@@ -281,6 +308,20 @@ mod tests {
             forecaster.observe(Duration::from_secs(second), workload);
         }
         assert!((150..=152).contains(&forecaster.latest().unwrap().eta_s.unwrap()));
+    }
+
+    #[test]
+    fn behind_a_scarce_link_the_eta_goes_by_the_pace_while_reads_were_queued() {
+        let mut forecaster = Forecaster::default();
+        // A slow notary leaves half of the link, and for the last 200 s nothing is there to be read.
+        for second in 0..=1200u32 {
+            let mut workload = ResourceNeeds::with_capacities([0.0, 0.0, 10.0, 0.0, 0.0]);
+            workload.add(Resource::NotariesInbound, 10_000.0, f64::from(second.min(1000)) / 2000.0, 0.0);
+            workload.last_reads =
+                Some(LastReads { are_queued: second < 1000, last_s: 0.0, notice_s: 0.0, losses_per_s: 0.0 });
+            forecaster.observe(Duration::from_secs(second.into()), workload);
+        }
+        assert!((950..=1000).contains(&forecaster.latest().unwrap().eta_s.unwrap()));
     }
 
     #[test]

@@ -3,21 +3,22 @@
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_liveness::LEASE;
-use assay_protocol::AttemptKind;
 
 use crate::{
     forecast::{LastReads, Resource, ResourceNeeds},
     params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
-    policy::{estimate, redo::outputs, seals},
-    state::{RunnerState, State},
+    policy::{
+        estimate,
+        redo::{notaries, outputs},
+        seals,
+    },
+    state::{SlotPool, State},
 };
 
 /// The share of an output that is taken to be for the next stage, until one has shown it.
 const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
 /// No line is taken to be slower than a typical one by more than this. The outputs of one that is get made again elsewhere.
 const LINE_SLOWER_BY_MAX: f64 = 2.0;
-/// It takes this many slow reads to show that their notary is the cause.
-const READS_TELLING_MIN: u32 = 3;
 
 impl ResourceNeeds {
     /// Measures a running job.
@@ -28,7 +29,6 @@ impl ResourceNeeds {
             Self::with_capacities([links.measured_rate, 0.0, links.notary_rate, cores, notary_cores]);
         workload.notary_cpu_s = state.jobs[&job.id].notary_cpu.as_secs_f64();
         (workload.slowest_line_s, workload.departures) = (slowest_line_s(state, job), state.fleet.departures);
-        workload.last_reads = last_reads(state, job);
         let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
         let mut core_s_per_byte = 0.0;
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
@@ -41,6 +41,8 @@ impl ResourceNeeds {
             workload.passes = stage.passes().or(workload.passes);
             read = bytes.forwarded;
         }
+        let sealed_bytes = workload.items(Resource::NotariesInbound).iter().map(|it| it.size).sum();
+        workload.last_reads = last_reads(state, job, sealed_bytes);
         workload
     }
 
@@ -259,40 +261,24 @@ fn slowest_line_s(state: &State, job: &Job) -> f64 {
 }
 
 /// `None` unless the job has a shuffle, and the notaries' links are scarce.
-fn last_reads(state: &State, job: &Job) -> Option<LastReads> {
+fn last_reads(state: &State, job: &Job, sealed_bytes: f64) -> Option<LastReads> {
     let reducers = (0..job.stages.len() as u8).rfind(|&stage| job.pipeline.shuffled_from(stage).is_some());
     let reducers = reducers.filter(|_| state.throughput.fleet().is_notary_link_scarce())?;
-    let left_s = reading_left_s(state, job);
+    let tasks = job.pipeline.stage(reducers).tasks;
+    let read_s = sealed_bytes / f64::from(tasks) / state.throughput.fleet().line_rate;
+    let seals = state.fleet.notaries().flat_map(|it| &it.attempts).map(|id| &state.attempts[id]);
+    let seals = seals.filter(|it| (it.job, it.task.stage) == (job.id, reducers));
+    let left_s: Vec<_> = seals.filter_map(|it| notaries::seal_left_s(state, job, it)).collect();
+    let are_all_begun = left_s.len() >= (tasks - job.counts(reducers).proven) as usize;
+    let longest_s = left_s.into_iter().fold(0.0, f64::max).min(LINE_SLOWER_BY_MAX * read_s);
     let workers = state.fleet.iter().len().max(1) as f64;
     let awaited = f64::from(state.stage(job.id, reducers).running).clamp(1.0, workers);
     let silence = outputs::patience(state, job, reducers) - outputs::unnoticed_time(state);
     Some(LastReads {
-        slowest_notary_s: left_s.last().copied().unwrap_or(0.0),
-        usual_notary_s: left_s.get(left_s.len().saturating_sub(1) / 2).copied().unwrap_or(0.0),
+        are_queued: !state.jobs[&job.id].queues[SlotPool::Notary as usize].is_empty(),
+        last_s: if are_all_begun { longest_s } else { read_s },
         notice_s: (silence.min(LEASE) + state.rate_window()).as_secs_f64(),
         losses_per_s: awaited / workers * state.fleet.silent_departures as f64
             / state.now.as_secs_f64().max(1.0),
     })
-}
-
-/// How long each notary's seals of this job will take at their pace so far, in rising order.
-fn reading_left_s(state: &State, job: &Job) -> Vec<f64> {
-    let left_s = |notary: &RunnerState| {
-        let (mut reads, mut come, mut lacking, mut rate) = (0, 0.0, 0.0, 0.0);
-        let attempts = notary.attempts.iter().map(|id| &state.attempts[id]);
-        for seal in attempts.filter(|it| (it.job, it.kind) == (job.id, AttemptKind::Seal)) {
-            let outputs = seals::outputs_read(job, seal.task, seal.kind).len() as f64;
-            let mut holders = state.holders(job, seals::first_read(job, seal.task, seal.kind));
-            let is_served = holders.any(|holder| holder.suspect_since.is_none());
-            let Some(reading) = seal.reading.as_ref().filter(|_| is_served) else { continue };
-            let missing = reading.lacking().map(|index| reading.missing_share(index)).sum::<f64>() / outputs;
-            (reads, come, lacking) = (reads + 1, come + 1.0 - missing, lacking + missing);
-            rate += (1.0 - missing) / (state.now - seal.started).as_secs_f64().max(1.0);
-        }
-        // A few reads tell of their holders, and ones that have hardly begun tell nothing.
-        (reads >= READS_TELLING_MIN && 20.0 * come > come + lacking).then(|| lacking / rate)
-    };
-    let mut left_s: Vec<_> = state.fleet.notaries().filter_map(left_s).collect();
-    left_s.sort_by(f64::total_cmp);
-    left_s
 }

@@ -37,12 +37,13 @@ pub(crate) struct ResourceItem {
     pub share_held_up: f64,
 }
 
-/// What is left of a job once the notaries' links are no longer full. So many lines feed those that no single output's way counts.
+/// What a job behind a scarce link waits for, and how it will end.
 #[derive(Clone, Copy)]
 pub(crate) struct LastReads {
-    /// How long the slowest notary needs for the reads that it has, and how long the median one does.
-    pub slowest_notary_s: f64,
-    pub usual_notary_s: f64,
+    /// Whether reads are waiting for the notaries, so that their pace is all that those can do.
+    pub are_queued: bool,
+    /// How long the last read will take on its holder's line.
+    pub last_s: f64,
     /// How long it takes to give up a worker that has fallen silent.
     pub notice_s: f64,
     /// How often in a second one of the workers falls silent for good that the job is waiting for.
