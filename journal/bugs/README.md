@@ -563,6 +563,7 @@ A limit was also often written into the documents where a few lines would have m
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
 | [retired-site-blocks-replace-host](retired-site-blocks-replace-host.md) | The link of a retired site stopped `replace-host` |
 | [retry-reads-rest-of-pipe](retry-reads-rest-of-pipe.md) | `job submit` began again in the middle of a pipe |
+| [returned-pc-seems-slow](returned-pc-seems-slow.md) | A PC that was back from a night seemed slow |
 | [returning-site-loses-link](returning-site-loses-link.md) | A retired site that was added again lost its link |
 | [reused-incarnation-undoes-restore](reused-incarnation-undoes-restore.md) | A whole restore took the name of the incarnation in use |
 | [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
