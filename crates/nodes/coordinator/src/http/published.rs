@@ -22,7 +22,7 @@ use assay_api::{
     lookup::INDEXING,
     notary::{FOR_COORDINATORS_PATH, file_path},
 };
-use assay_commitment::{Hash, PieceRef};
+use assay_commitment::{Hash, NodeId, PieceRef};
 use assay_dataflow::{JobId, Listing};
 use assay_https::{Client, ClientOptions};
 use assay_ledger::Ledger;
@@ -39,7 +39,10 @@ use axum::{
 };
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, timeout},
+};
 
 use self::{
     archive::Archive,
@@ -74,6 +77,8 @@ pub(crate) struct PublishedResults {
     contents: Mutex<HashMap<JobId, Arc<ResultContents>>>,
     queue: OpeningQueue,
     lookups: OpeningQueue,
+    /// When each notary last stayed silent until another had answered in its place.
+    outrun_at: Mutex<HashMap<NodeId, Instant>>,
 }
 
 /// What is worked out once for a result. At full size it takes about 100 MB.
@@ -95,6 +100,7 @@ impl PublishedResults {
             contents: Mutex::default(),
             queue: OpeningQueue::default(),
             lookups: OpeningQueue::default(),
+            outrun_at: Mutex::default(),
             shared,
         }
     }
@@ -195,9 +201,12 @@ impl PublishedResults {
     }
 
     /// Asks one notary after another, those that have a session first. With `json`, the request is a `POST`.
-    async fn ask(
+    ///
+    /// One that has frozen keeps its session for a lease. It comes last once it has been outrun, so that it delays a search of
+    /// many results once, and not once for each.
+    async fn ask<'a>(
         &self,
-        mut notaries: Vec<&Peer>,
+        mut notaries: Vec<&'a Peer>,
         job: JobId,
         path: &str,
         json: Option<Bytes>,
@@ -205,8 +214,10 @@ impl PublishedResults {
     ) -> Result<Body, Problem> {
         let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
         let view = self.shared.view();
-        notaries.sort_by_key(|notary| !view.notaries.contains(&notary.id));
-        let send = |notary| {
+        let was_outrun = |id| self.outrun_at.lock().unwrap().get(&id).is_some_and(|at| at.elapsed() < LEASE);
+        notaries.sort_by_cached_key(|notary| (!view.notaries.contains(&notary.id), was_outrun(notary.id)));
+        let mut silent = Vec::from_iter(notaries.iter().map(|notary| notary.id));
+        let send = |notary: &'a Peer| {
             let request = Request::builder()
                 .method(if json.is_some() { Method::POST } else { Method::GET })
                 .uri(format!("{FOR_COORDINATORS_PATH}{path}"))
@@ -214,12 +225,17 @@ impl PublishedResults {
                 .header(CONTENT_TYPE, "application/json")
                 .body(json.clone().unwrap_or_default().into())
                 .expect("our paths and capabilities are valid");
-            async move { timeout(patience, self.notaries.send(notary, request)).await }
+            async move { (notary.id, timeout(patience, self.notaries.send(notary, request)).await) }
         };
         let requests: Vec<_> = notaries.into_iter().map(send).collect();
         let mut hedged = Hedged::start(requests.into_iter(), 1, patience / HEDGES_PER_TIMEOUT);
         let mut last_failure = String::new();
-        while let Some(outcome) = hedged.next().await {
+        while let Some((notary, outcome)) = hedged.next().await {
+            let place = silent.iter().position(|&id| id == notary).expect("each is asked once");
+            silent.remove(place);
+            if let Ok(Ok(_)) = outcome {
+                self.outrun_at.lock().unwrap().extend(silent[..place].iter().map(|&id| (id, Instant::now())));
+            }
             last_failure = match outcome {
                 Ok(Ok(response)) => return Ok(response.into_body()),
                 Ok(Err(why)) => match for_the_stranger(&why) {
