@@ -23,10 +23,11 @@ async function searchAll(samples, text) {
   return all;
 }
 
-/** As `assay result query` prints it. */
-function asTsv(rows) {
-  const line = ({ sample, name, kmers, solid, median_count }) => [sample.name, name, kmers, ...(kmers ? [solid, median_count] : ["NA", "NA"])].join("\t");
-  return new Blob([["sample\tname\tkmers\tsolid\tmedian_count", ...rows.map(line), ""].join("\n")], { type: "text/tab-separated-values" });
+/** As `assay result query` prints it. A sample that could not be searched has no figures. */
+function asTsv(samples, sequences) {
+  const lines = ({ name: sample, found }) =>
+    (found ?? sequences).map(({ name, kmers, solid, median_count }) => `${sample}\t${name}\t${kmers}\t${found && kmers ? `${solid}\t${median_count}` : "NA\tNA"}\n`).join("");
+  return new Blob(["sample\tname\tkmers\tsolid\tmedian_count\n", ...samples.map(lines)], { type: "text/tab-separated-values" });
 }
 
 let tsvUrl;
@@ -46,14 +47,14 @@ function draw(text, samples, { params, lacking, address, grid_key }) {
   };
   const hits = rows.filter(({ solid }) => solid > 0).sort((a, b) => a.place - b.place || b.solid - a.solid || b.median_count - a.median_count);
   URL.revokeObjectURL(tsvUrl);
-  tsvUrl = URL.createObjectURL(asTsv(rows));
+  tsvUrl = URL.createObjectURL(asTsv(samples, sequences));
   const unsearched = [...failed.map(({ name, error }) => `${name} (${error})`), ...lacking.map(({ name, reason }) => `${name} (${reason})`)];
   show(
     "found",
     unsearched.length > 0 && alert(`${count(unsearched.length)} ${plural(unsearched.length, "sample was", "samples were")} not searched, such as ${unsearched[0]}.`),
-    longTable(sequences, (sequence) => summary(sequence, sequences.indexOf(sequence)), cells("th", "Sequence", "Samples with at least half of it")),
+    longTable(sequences, (sequence) => summary(sequence, sequences.indexOf(sequence)), cells("th", "Sequence", "Samples")),
     hits.length > 0 && longTable(hits, hit, cells("th", "Sample", "K\u2011mers", "Solid", "Median count")),
-    paragraph("A sample that has no k-mer of a sequence is not listed for it. ", element("a", { href: tsvUrl, download: "samples.tsv" }, "Download every row")),
+    paragraph("A sample counts as having a sequence if half of its k-mers are solid. One that has none is not listed. ", element("a", { href: tsvUrl, download: "samples.tsv" }, "Download every row")),
     remarks(text, sequences, { params, address, grid_key }),
   );
 }
