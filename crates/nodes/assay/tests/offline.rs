@@ -103,9 +103,10 @@ fn a_matrix_of_folders_names_its_columns_on_request_and_leaves_out_rare_kmers() 
     assert_eq!(matrix(""), "AAAAAAAAAAA\t2\t1\n");
     assert_eq!(matrix(" --header"), "kmer\ta\tb\nAAAAAAAAAAA\t2\t1\n");
     assert_eq!(
-        matrix(" --format mtx"),
-        "%%MatrixMarket matrix coordinate integer general\n%column a\n%column b\n%row AAAAAAAAAAA\n1 2 2\n1 1 2\n1 2 1\n"
+        matrix(" --format mtx --row-names rows.txt"),
+        "%%MatrixMarket matrix coordinate integer general\n%column a\n%column b\n1 2 2\n1 1 2\n1 2 1\n"
     );
+    assert_eq!(std::fs::read_to_string(shell.path().join("rows.txt")).unwrap(), "AAAAAAAAAAA\n");
     assert_eq!(shell.run("result export kmers --min-samples 2 a").0, 2);
 }
 

@@ -51,9 +51,7 @@ pub use reference::{Resources, reference, reference_with_inputs};
 pub use result::query::{
     Coverage, CoverageTable, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, SpanPlace, query,
 };
-pub use result::{
-    Export, Machine, Matrix, MatrixFormat, Merge, MergeRule, export, root_of, unchecked_root_of,
-};
+pub use result::{Export, Machine, Matrix, Merge, MergeRule, export, root_of, unchecked_root_of};
 
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";

@@ -2,12 +2,12 @@
 
 use std::{
     fs,
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
-use assay_tidewater::{Export as Text, Machine, Matrix, MatrixFormat, Params};
+use anyhow::{Context, ensure};
+use assay_tidewater::{Export as Text, Machine, Matrix, Params};
 
 use super::{
     UsageError,
@@ -46,6 +46,9 @@ struct MatrixArgs {
     /// How to write it [default: tsv]
     #[arg(long = "format", value_name = "FORMAT")]
     layout: Option<Layout>,
+    /// With --format mtx, write each row's k-mer to this file, one a line
+    #[arg(long, value_name = "FILE")]
+    row_names: Option<PathBuf>,
     /// Name the columns after the folders. A study's matrix always names its samples
     #[arg(long)]
     header: bool,
@@ -58,7 +61,7 @@ struct MatrixArgs {
 enum Layout {
     /// A line for each k-mer, with tabs
     Tsv,
-    /// Matrix Market, which leaves out the zeros. Its comments name the columns and the rows
+    /// Matrix Market, which leaves out the zeros. Its comments name the columns
     Mtx,
 }
 
@@ -95,6 +98,9 @@ impl Export {
         {
             return Err(UsageError("only `matrix` takes --min-samples, --format and --header".into()).into());
         }
+        if self.matrix.row_names.is_some() && self.matrix.layout != Some(Layout::Mtx) {
+            return Err(UsageError("--row-names goes with `matrix --format mtx`".into()).into());
+        }
         self.machine.run(|machine| {
             let columns = match &self.dirs[..] {
                 [dir] if self.format == Format::Matrix && is_study(dir) => self.check_study(dir)?,
@@ -102,11 +108,25 @@ impl Export {
             };
             // A bar would be drawn into the text.
             let quiet = Machine { progress: &|_, _| (), ..machine.clone() };
-            match self.print(&columns, if io::stdout().is_terminal() { &quiet } else { machine }) {
+            match self.print(
+                &columns,
+                if io::stdout().is_terminal() { &quiet } else { machine },
+                &mut self.row_names()?,
+            ) {
                 Err(assay_tidewater::Error::Output(error)) => unless_reader_left(Err(error)),
                 printed => Ok(printed?),
             }
         })
+    }
+
+    fn row_names(&self) -> anyhow::Result<Box<dyn Write>> {
+        let Some(path) = &self.matrix.row_names else {
+            if self.matrix.layout == Some(Layout::Mtx) {
+                eprintln!("Matrix Market has no names for rows. --row-names FILE writes each row's k-mer.");
+            }
+            return Ok(Box::new(io::sink()));
+        };
+        Ok(Box::new(fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?))
     }
 
     fn check_results(&self) -> anyhow::Result<Columns> {
@@ -157,6 +177,7 @@ impl Export {
         &self,
         Columns { dirs, names }: &Columns,
         machine: &Machine,
+        row_names: &mut dyn Write,
     ) -> Result<(), assay_tidewater::Error> {
         let stdout = &mut io::stdout().lock();
         let text = match self.format {
@@ -165,12 +186,12 @@ impl Export {
             Format::Gfa => Text::Gfa,
             Format::Unitigs => Text::Unitigs,
             Format::Matrix => {
-                let format = match self.matrix.layout {
-                    None | Some(Layout::Tsv) => MatrixFormat::Tsv,
-                    Some(Layout::Mtx) => MatrixFormat::MatrixMarket,
+                let matrix =
+                    Matrix { names: names.as_deref(), min_samples: self.matrix.min_samples.unwrap_or(1) };
+                return match self.matrix.layout {
+                    None | Some(Layout::Tsv) => matrix.write(dirs, machine, stdout),
+                    Some(Layout::Mtx) => matrix.write_sparse(dirs, machine, stdout, row_names),
                 };
-                let min_samples = self.matrix.min_samples.unwrap_or(1);
-                return Matrix { format, names: names.as_deref(), min_samples }.write(dirs, machine, stdout);
             }
         };
         assay_tidewater::export(text, &dirs[0], machine, stdout)

@@ -30,26 +30,15 @@ const ZEROS: &str =
 /// A table with a column for each result, and a row for each k-mer that is solid in enough of them.
 #[derive(Clone, Copy, Default)]
 pub struct Matrix<'a> {
-    /// How it is written.
-    pub format: MatrixFormat,
     /// The columns' names, with no tab or line end. Without them there is no header.
     pub names: Option<&'a [String]>,
     /// A k-mer that is solid in fewer results has no row.
     pub min_samples: usize,
 }
 
-/// A text format for a [`Matrix`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum MatrixFormat {
-    /// A line for each row: the k-mer, and its count in each result, or 0 where it is not solid.
-    #[default]
-    Tsv,
-    /// Matrix Market's coordinate format, which leaves out the zeros. Comments name each column and each row.
-    MatrixMarket,
-}
-
 impl Matrix<'_> {
-    /// The order of the rows depends on neither the jobs' plans nor the machine.
+    /// Writes a line for each row: the k-mer, and its count in each result, or 0 where it is not solid. The order of the rows depends
+    /// on neither the jobs' plans nor the machine.
     ///
     /// # Panics
     /// If there are no results.
@@ -59,13 +48,30 @@ impl Matrix<'_> {
         machine: &Machine,
         to: &mut dyn Write,
     ) -> Result<(), Error> {
-        let (inputs, pool) = (Inputs::open(results)?, machine.pool(THREAD_BYTES_MIN));
-        let rows = RowSource { inputs, pool, min_samples: self.min_samples };
-        match self.format {
-            MatrixFormat::Tsv => write_tsv(&rows, self.names, to),
-            MatrixFormat::MatrixMarket => write_matrix_market(&rows, self.names.unwrap_or_default(), to),
-        }?;
+        write_tsv(&self.rows(results, machine)?, self.names, to)?;
         to.flush().map_err(Error::Output)
+    }
+
+    /// Writes the same rows in Matrix Market's coordinate format, which leaves out the zeros. Comments name the columns.
+    ///
+    /// Each row's k-mer is a line of `row_names`. As comments, millions of them would keep SciPy busy for minutes.
+    pub fn write_sparse(
+        self,
+        results: &[impl AsRef<Path>],
+        machine: &Machine,
+        to: &mut dyn Write,
+        row_names: &mut dyn Write,
+    ) -> Result<(), Error> {
+        write_matrix_market(&self.rows(results, machine)?, self.names.unwrap_or_default(), to, row_names)?;
+        row_names.flush().and_then(|()| to.flush()).map_err(Error::Output)
+    }
+
+    fn rows<'a>(self, results: &[impl AsRef<Path>], machine: &'a Machine) -> Result<RowSource<'a>, Error> {
+        Ok(RowSource {
+            inputs: Inputs::open(results)?,
+            pool: machine.pool(THREAD_BYTES_MIN),
+            min_samples: self.min_samples,
+        })
     }
 }
 
@@ -94,12 +100,17 @@ fn write_tsv(rows: &RowSource, names: Option<&[String]>, to: &mut dyn Write) -> 
 }
 
 /// The format gives its size before its entries, so the results are read twice. The first pass also names the rows.
-fn write_matrix_market(rows: &RowSource, names: &[String], to: &mut dyn Write) -> Result<(), Error> {
+fn write_matrix_market(
+    rows: &RowSource,
+    names: &[String],
+    to: &mut dyn Write,
+    row_names: &mut dyn Write,
+) -> Result<(), Error> {
+    let sizes = rows.print("counting", row_names, |text, row| {
+        text.bases(row.bases, rows.inputs.geometry.k).push("\n");
+    })?;
     let columns = String::from_iter(names.iter().map(|name| format!("%column {name}\n")));
     write!(to, "%%MatrixMarket matrix coordinate integer general\n{columns}").map_err(Error::Output)?;
-    let sizes = rows.print("counting", to, |text, row| {
-        text.push("%row ").bases(row.bases, rows.inputs.geometry.k).push("\n");
-    })?;
     let (mut rows_before, mut whole) = (Vec::new(), Size::default());
     for size in sizes {
         rows_before.push(whole.rows);

@@ -24,7 +24,7 @@ use assay_program::{Fault, Workspace};
 pub use export::export_shard;
 pub use export::{Export, export};
 pub use machine::Machine;
-pub use matrix::{Matrix, MatrixFormat};
+pub use matrix::Matrix;
 pub use merge::{Merge, MergeRule};
 
 use self::{

@@ -8,7 +8,7 @@ use super::{
     plans::{awkward_reads, reads_of_one_bucket},
     *,
 };
-use crate::{Error, Matrix, MatrixFormat, Merge, MergeRule, root_of, unchecked_root_of};
+use crate::{Error, Matrix, Merge, MergeRule, root_of, unchecked_root_of};
 
 fn counted(sequences: &[String], k: u32, min_count: u64, shards: u32) -> TempDir {
     TestJob::plan(&fasta(sequences), Params::new(k, min_count).unwrap(), [1, 1, shards], 50_000)
@@ -172,18 +172,12 @@ fn a_matrix_market_file_has_the_tables_rows_and_both_leave_out_rare_kmers() {
     let names = ["a", "b b", "empty", "d"].map(String::from);
     let table = table_of(&results);
     for min_samples in [1, 3, 5] {
-        let text = |format, threads| {
-            matrix_of(
-                Matrix { format, names: Some(&names), min_samples },
-                &results.each_ref(),
-                threads,
-                1 << 30,
-            )
-        };
-        let (tsv, sparse) = (text(MatrixFormat::Tsv, 1), text(MatrixFormat::MatrixMarket, 3));
-        let mut rows = Vec::from_iter(
-            sparse.lines().filter_map(|line| Some((line.strip_prefix("%row ")?.to_owned(), vec![0; 4]))),
-        );
+        let matrix = Matrix { names: Some(&names), min_samples };
+        let (tsv, mut sparse, mut kmers) =
+            (matrix_of(matrix, &results.each_ref(), 1, 1 << 30), Vec::new(), Vec::new());
+        matrix.write_sparse(&results, &Machine::default(), &mut sparse, &mut kmers).unwrap();
+        let [sparse, kmers] = [sparse, kmers].map(|text| String::from_utf8(text).unwrap());
+        let mut rows = Vec::from_iter(kmers.lines().map(|kmer| (kmer.to_owned(), vec![0; 4])));
         let numbers = |line: &str| Vec::from_iter(line.split(' ').map(|it| it.parse::<usize>().unwrap()));
         let lines = Vec::from_iter(sparse.lines().filter(|line| !line.starts_with('%')).map(numbers));
         assert_eq!(lines[0], [rows.len(), 4, lines.len() - 1]);
