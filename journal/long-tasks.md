@@ -72,6 +72,7 @@ In `computing` with stallers, notaries made 6 to 8 runs in place of 1. I did not
 
 - **That the rivals were the worst of it.** Late *audits* cost more, since each sends its task to a notary, and takes the work of the other auditors with it.
 - **That the allowance for queued work was what made audits late.** Replacing it alone raised the notaries' runs from 0.25 to 1.00. It had hidden the real cause: once a stage's outputs all exist, a rival counts as a cheap backup task, and is ordered at 1.2 times the median. That was applied to audits too.
+- **That rule 6 held in every stage.** The first stage's attempts had no clock that could stand, so it did nothing there until [a later change](narrowed-draws.md). The figures above are from before that.
 - **That a worker runs its attempts in the order in which it was given them.** It runs them as their inputs arrive, so the first of four audits may be the last.
 
 The new order of events also brought out two older bugs: [a deadlock](bugs/disputed-seal-keeps-hope-of-room.md), and [a wait for room](bugs/rivals-take-a-mappers-room.md).

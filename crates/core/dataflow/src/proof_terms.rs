@@ -66,9 +66,34 @@ impl ProofTerms {
         self.collusion_if(self.hostile_share)
     }
 
-    /// The same bound, for another share of hostile accounts.
+    /// The same bound, for another share of hostile accounts. Draws were narrowed only as far as was safe at the job's own share, so at a greater
+    /// one they count besides.
     pub fn collusion_if(&self, hostile_share: f64) -> f64 {
         let risk = Risk { hostile_share, ..Risk::default() };
-        Risk::of_any(self.audits.iter().map(|stage| risk.with(stage.tasks.into(), stage.auditors)))
+        let own = Risk { hostile_share: self.hostile_share, ..risk };
+        Risk::of_any(self.audits.iter().map(|&AuditedStage { tasks, auditors }| {
+            let is_uncovered = hostile_share > own.hostile_share && own.allows_narrowing(auditors.into());
+            let narrowed = if is_uncovered { risk.with_narrowed(tasks.into(), auditors) } else { 0.0 };
+            risk.with(tasks.into(), auditors) + narrowed
+        }))
     }
+}
+
+#[test]
+fn draws_are_narrowed_only_where_the_bound_covers_them_and_a_greater_share_counts_them_besides() {
+    let risk = |hostile_share| Risk { hostile_share, ..Risk::default() };
+    assert_eq!(
+        [0, 1, 16, 17].map(|auditors| risk(0.02).allows_narrowing(auditors)),
+        [false, true, true, false]
+    );
+    assert_eq!([0.14, 0.15].map(|share| risk(share).allows_narrowing(7)), [true, false]);
+
+    let terms = ProofTerms {
+        hostile_share: 0.02,
+        audits: vec![AuditedStage { tasks: 1, auditors: 7 }],
+        seals: Seals::None,
+    };
+    assert_eq!(terms.collusion(), risk(0.02).with(1, 7));
+    assert!(risk(0.2).with_narrowed(1, 7) > risk(0.2).with(1, 7));
+    assert!(terms.collusion_if(0.2) > risk(0.2).with_narrowed(1, 7));
 }

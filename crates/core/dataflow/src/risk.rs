@@ -10,6 +10,9 @@
 //! - **The colluders can try any number of times.** If they sacrifice an account, its tasks are run again and get a new
 //!   draw. So every second retry takes one more auditor, and all tries together are worth less than `2 / (1 - f)²` first
 //!   ones.
+//!
+//! A draw may be *narrowed* to some of the accounts, in return for one more auditor. Even if every colluder is among those, their share is at
+//! most `f / 0.8`. It is allowed only where such a try is no likelier to pass than a plain one, so the bound covers it.
 
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +43,22 @@ impl Risk {
         let tries = tasks as f64 * f64::from(TRIES_PER_STEP) / (honest_share * honest_share);
         // Plain multiplication, unlike `powi`, gives the same bits on every machine.
         (0..auditors).fold(tries * (f64::from(auditors) + 1.0), |chance, _| chance * self.hostile_share)
+    }
+
+    /// The least share of the accounts that a narrowed draw is made from.
+    pub const NARROWED_SHARE_MIN: f64 = 0.8;
+
+    /// Whether a try with one more than so many `auditors`, all from narrowed draws, is at least as safe as a plain one.
+    pub fn allows_narrowing(&self, auditors: usize) -> bool {
+        let places = auditors as f64 + 1.0;
+        let odds = (places + 1.0) / places * self.hostile_share;
+        auditors > 0 && (0..=auditors).fold(odds, |odds, _| odds / Self::NARROWED_SHARE_MIN) <= 1.0
+    }
+
+    /// What [`with`](Self::with) is for the narrowed tries alone, without that condition.
+    pub fn with_narrowed(&self, tasks: u64, auditors: u8) -> f64 {
+        let hostile_share = (self.hostile_share / Self::NARROWED_SHARE_MIN).min(1.0);
+        Self { hostile_share, ..*self }.with(tasks, auditors.saturating_add(1))
     }
 
     /// A bound on the chance that any of several things happens, however they depend on each other.

@@ -172,7 +172,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         plan
     }
 
-    /// No job waits for this fetch. So it asks no notary until its workers have failed, or have had a slow line's time.
+    /// Has it ask no notary until its workers have failed, or have had a slow line's time.
     pub fn spare_notaries(&mut self) {
         self.is_patient = true;
     }

@@ -106,8 +106,9 @@ pub struct Assignment {
     pub tally_round: u8,
     /// For `Adjudicate`: the seal is broken, so tally each input piece and name the producers at fault.
     pub diagnose: bool,
-    /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
-    pub is_adjudicated: bool,
+    /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is. For `Audit`: it waits for the workers that have its
+    /// parts, before it asks a notary. A worker of 0.8.0 ignores that.
+    pub is_patient: bool,
     /// For `Seal` and `Persist`: how much of the output may be stored. More takes an [`Ask::Grow`](crate::Ask::Grow).
     pub granted_bytes: u64,
     /// Workers that probably have the program's large attachments. The notaries are the last resort.
@@ -189,6 +190,12 @@ impl Statement for FetchCapability {
 }
 
 impl Assignment {
+    /// Whether it waits for the workers that are listed for its parts, before it asks a notary.
+    pub fn spares_notaries(&self) -> bool {
+        self.kind.is_background(&self.pipeline, self.task)
+            || self.kind == AttemptKind::Audit && self.is_patient
+    }
+
     /// The capability for this assignment, if it is given to `bearer` at the Unix time `time`.
     pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
         FetchCapability::new(

@@ -234,7 +234,7 @@ impl Attempt {
             tokio::task::spawn_blocking(move || input_cache.verify_recovered()).await?;
         }
         let inputs = tokio::select! {
-            inputs = Box::pin(fetcher.inputs(&assignment.pipeline, sources)) => inputs?,
+            inputs = Box::pin(fetcher.inputs(assignment, sources)) => inputs?,
             never = keep_saving(node, input_cache) => match never {},
         };
         self.spent.lock().unwrap().fetching += began.elapsed();

@@ -23,7 +23,7 @@ pub(crate) async fn run(
     let fetcher =
         Fetcher { client: PeerClient { node: &node, capability: &capability }, input_cache: &input_cache };
     let inputs = names.into_iter().map(|name| (name, holders.clone())).collect();
-    let report = match Box::pin(fetcher.uploaded(UploadKind::Attachment, inputs)).await {
+    let report = match Box::pin(fetcher.uploaded(UploadKind::Attachment, inputs, false)).await {
         Ok(_) => Report::Prefetched(attempt),
         Err(error) => {
             tracing::debug!(%job, %error, "gave up a prefetch");

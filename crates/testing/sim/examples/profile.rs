@@ -142,6 +142,10 @@ enum Name {
     Home,
     /// A tenth of the full-size job and fleet, with tasks of the same size
     Tenth,
+    /// A fortieth of the full-size job's shape, fleet and link, with full audits in place of seals
+    Audited,
+    /// The same at a tenth
+    AuditedTenth,
     Tidewater,
     #[value(name = "tidewater-4x")]
     Tidewater4x,
@@ -201,6 +205,8 @@ impl Options {
             Name::Computing => Profile::computing(),
             Name::Terabyte => Profile::terabyte(),
             Name::Home => Profile::home(600, 600, 30.0),
+            Name::Audited => Profile::audited(40),
+            Name::AuditedTenth => Profile::audited(10),
             Name::Tenth => Profile::tenth(),
             Name::Tidewater => Profile::tidewater(1),
             Name::Tidewater4x => Profile::tidewater(4),

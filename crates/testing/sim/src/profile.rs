@@ -185,6 +185,29 @@ impl Profile {
             .planned(bases, Overrides { mappers: width, reducers: width, graph_tasks: None })
     }
 
+    /// The target job's shape with no seals, and seven auditors for each task. It is one so-manyth of the job, the fleet and the operator's
+    /// 10 Gbit/s, with tasks as large.
+    pub fn audited(one_in: u32) -> Self {
+        let (full, width) = (Self::tidewater(1), Some(4000 / one_in));
+        let mbit = 10_000.0 / f64::from(one_in) / 2.0;
+        let mut profile = Self {
+            workers: full.workers / one_in as usize,
+            notaries: 2,
+            notary: MachineModel { down_mbit: mbit, up_mbit: mbit, ..full.notary },
+            liars: Liars::EachOnce(500usize.div_ceil(one_in as usize)),
+            costs: Costs { witness: 1e-6, ..full.costs },
+            timing: Timing { tick: Duration::from_secs(1), chunk: Duration::from_secs(1), ..full.timing },
+            start: Start::AfterUpload,
+            ..full.clone()
+        }
+        .planned(
+            full.bases() / f64::from(one_in),
+            Overrides { mappers: width, reducers: width, graph_tasks: width },
+        );
+        profile.job.stages[..3].iter_mut().for_each(|stage| stage.proof_method = ProofMethod::FullAudit(7));
+        Self { job: profile.job.with_audit_rate(0.0), ..profile }
+    }
+
     /// The set-up of the `home` benchmark, to hold the simulation against real processes.
     pub fn home(mappers: u32, reducers: u32, unchecked_seconds: f64) -> Self {
         let once = |stage| Behaviour::LiesOnce(stage, Spread::Pieces(1));

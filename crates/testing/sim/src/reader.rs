@@ -174,7 +174,7 @@ impl Sim {
         };
         let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now));
         let mut begun = SimAttempt { assignment, issued: self.now, fetch, reporter, report: None };
-        if stage.is_none() && begun.is_background() {
+        if stage.is_none() && begun.assignment.spares_notaries() {
             begun.fetch.plan.spare_notaries();
         }
         begun.grow_to(if begun.assignment.awaits_close { 0 } else { read.len() as u32 });

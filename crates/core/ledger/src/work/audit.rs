@@ -25,14 +25,20 @@ impl Job {
         (task.promised.is_none() || owed > 0).then_some(owed)
     }
 
-    /// How many accounts must vouch for a task's output for that to prove it.
+    /// How many auditors the pipeline's risk demands for the task's present output, if audits prove it.
+    pub fn auditors_needed(&self, id: TaskId) -> Option<usize> {
+        let ProofMethod::FullAudit(auditors @ 1..) = self.pipeline.stage(id.stage).proof_method else {
+            return None;
+        };
+        Some(usize::from(auditors) + usize::from(Risk::extra_auditors(self.task(id).retries)))
+    }
+
+    /// How many accounts must vouch for a task's output for that to prove it. A [narrowed](Risk) draw has one more, whose silence must not
+    /// waive it. No release before format 8 drew more than it had to, so their logs mean what they did.
     pub(super) fn vouchers_needed(&self, id: TaskId) -> usize {
-        match self.pipeline.stage(id.stage).proof_method {
-            ProofMethod::FullAudit(0) => 1,
-            ProofMethod::FullAudit(auditors) => {
-                1 + usize::from(auditors) + usize::from(Risk::extra_auditors(self.task(id).retries))
-            }
-            _ => 0,
+        match self.auditors_needed(id) {
+            Some(auditors) => (1 + auditors).max(self.task(id).promised.unwrap_or(0).into()),
+            None => matches!(self.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(0)).into(),
         }
     }
 }

@@ -628,8 +628,8 @@ proptest! {
 }
 
 /// Colluders produce every output, knock an honest auditor off where that may help, and give up the producer's
-/// account whenever the draw is against them. Returns whether their lie is ever proven.
-fn collude(auditors: u8, hostile_share: f64, rng: &mut StdRng) -> bool {
+/// account whenever the draw is against them. Returns whether their lie is ever proven. Each first draw has so many `further` auditors.
+fn collude(auditors: u8, further: usize, hostile_share: f64, rng: &mut StdRng) -> bool {
     let mut grid = Grid::new(ProofMethod::FullAudit(auditors), ProofMethod::NotaryRun);
     let mut accounts = 5..NOTARY;
     let mut recruit = |grid: &mut Grid| {
@@ -643,6 +643,7 @@ fn collude(auditors: u8, hostile_share: f64, rng: &mut StdRng) -> bool {
         grid.answer(producer, FIRST, LIE);
         let (mut friends, mut honest) = (Vec::new(), Vec::new());
         while let Some(owed) = grid.job().auditors_owed(FIRST) {
+            let owed = owed + if grid.job().task(FIRST).promised.is_none() { further } else { 0 };
             let drawn: Vec<_> = (0..owed).map(|_| recruit(&mut grid)).collect();
             grid.draw(FIRST, LIE, &drawn.iter().map(|&who| who.into()).collect::<Vec<_>>());
             for who in drawn {
@@ -668,8 +669,33 @@ fn collude(auditors: u8, hostile_share: f64, rng: &mut StdRng) -> bool {
 fn colluders_who_produce_everything_and_burn_accounts_stay_under_the_stated_risk() {
     const JOBS: usize = 4000;
     let (risk, rng) = (Risk { accepted: 0.5, hostile_share: 0.1 }, &mut StdRng::seed_from_u64(1));
-    let poisoned = (0..JOBS).filter(|_| collude(2, risk.hostile_share, rng)).count() as f64 / JOBS as f64;
+    let poisoned = (0..JOBS).filter(|_| collude(2, 0, risk.hostile_share, rng)).count() as f64 / JOBS as f64;
     let stated = risk.with(1, 2);
     println!("{poisoned} of the jobs were poisoned, against a bound of {stated}");
     assert!((stated / 2.0..stated).contains(&poisoned));
+}
+
+#[test]
+fn they_do_so_too_if_every_draw_is_narrowed_as_far_as_is_allowed() {
+    const JOBS: usize = 4000;
+    let (risk, rng) = (Risk { accepted: 0.5, hostile_share: 0.1 }, &mut StdRng::seed_from_u64(1));
+    let share = risk.hostile_share / Risk::NARROWED_SHARE_MIN;
+    for auditors in [1, 2] {
+        let poisoned = (0..JOBS).filter(|_| collude(auditors, 1, share, rng)).count() as f64 / JOBS as f64;
+        let (narrowed, stated) = (risk.with_narrowed(1, auditors), risk.with(1, auditors));
+        println!("{poisoned} of the jobs were poisoned, against {narrowed} and {stated}");
+        assert!((narrowed / 2.0..narrowed).contains(&poisoned) && narrowed < stated);
+    }
+}
+
+#[test]
+fn a_further_auditor_is_not_waived_by_its_silence_or_by_a_short_draw() {
+    let mut grid = Grid::new(ProofMethod::FullAudit(1), ProofMethod::NotaryRun);
+    grid.answer(0, FIRST, LIE);
+    grid.draw(FIRST, LIE, &[1, 2]);
+    grid.answer(1, FIRST, LIE);
+    grid.end_audit(FIRST, 2, Silence::Unanswered);
+    assert_eq!((grid.job().task(FIRST).proven, grid.job().auditors_owed(FIRST)), (false, Some(1)));
+    grid.draw(FIRST, LIE, &[]);
+    assert!(grid.job().task(FIRST).disputed && !grid.job().task(FIRST).proven);
 }

@@ -113,7 +113,12 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     if !attempt.kind.runs_kernel() || attempt.kind.is_background(&job.pipeline, attempt.task) || !is_typical {
         return;
     }
-    let since = attempt.fetched.or_else(|| redo::attempts::unhindered_since(state, job, attempt));
+    // The first stage's times include its downloads, for which an audit's clock may have stood still.
+    let is_first_audit =
+        attempt.kind == AttemptKind::Audit && attempt.task.stage == job.pipeline.input_stage();
+    let since = attempt
+        .fetched
+        .or_else(|| redo::attempts::unhindered_since(state, job, attempt).filter(|_| !is_first_audit));
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
     let output = job.task(task).output.as_ref().filter(|_| attempt.kind != AttemptKind::Audit);
     let AttemptState { started, account, has_copy_of_split, .. } = *attempt;

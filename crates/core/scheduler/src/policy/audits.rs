@@ -3,19 +3,22 @@
 //! A draw is uniform among *accounts*, and is made only once the commitment is in the ledger. So a worker cannot
 //! improve its chance of auditing a friend by having many keys, by being fast or by choosing its moment. No worker
 //! hears of a draw until that is in the ledger too.
+//!
+//! An auditor that others cannot connect to reads through a notary. Where that would fill the operator's link, a proof's draw is
+//! [narrowed](draw_narrowed) to the connectable accounts, and has one more auditor to make up for it.
 
 use assay_commitment::NodeId;
-use assay_dataflow::{ProofMethod, TaskId};
-use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
+use assay_dataflow::{ProofMethod, Risk, TaskId};
+use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence, Task};
 use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, eviction, needs, outsized};
+use super::{estimate, eviction, needs, outsized, sources, splits};
 use crate::{
     ProposalId,
-    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS},
-    state::{RunnerRank, RunnerState, SlotPool, State},
+    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, SPECULATION_MARGIN},
+    state::{AttemptState, RunnerRank, RunnerState, SlotPool, State},
 };
 
 /// The next step of a drawn audit.
@@ -29,6 +32,8 @@ pub(crate) enum AuditStep {
     AwaitReturn,
     /// The auditor's disk is too full or its NAT too strict, and the job can finish without this audit.
     AwaitRoom,
+    /// The workers that have its input are busy sending that to its fellow auditors.
+    AwaitTurn,
     /// Tell the ledger that the auditor will not answer, and why.
     End(Silence),
 }
@@ -85,13 +90,7 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
     if count == 0 {
         return Vec::new();
     }
-    let task = job.task(id);
-    // The sample comes in random order, so striking out the involved leaves it uniform.
-    let involved = task.signers.len() + task.dissenters.len() + task.auditors.len();
-    let mut draw_from = |accounts: &[AccountId]| -> Vec<AccountId> {
-        let sample = accounts.sample(rng, count + involved);
-        sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
-    };
+    let mut draw_from = |accounts: &[AccountId]| draw_among(accounts, rng, job.task(id), count);
     let drawn = draw_from(state.fleet.eligible_accounts());
     let is_able = |account: &AccountId| !cannot_run(state, job, *account);
     if is_proof(job, id) || drawn.iter().all(is_able) {
@@ -100,9 +99,57 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
     draw_from(&state.fleet.eligible_accounts().iter().copied().filter(is_able).collect::<Vec<_>>())
 }
 
+/// The same from the connectable accounts, if that is safe and worth its cost. A first draw then has one more than `count`.
+///
+/// Workers say themselves whether they are connectable, and can push others out of that pool, so its size is checked at *every* draw. Nothing
+/// here depends on who would be drawn: looking at a plain draw first would give colluders two chances.
+pub(crate) fn draw_narrowed(
+    state: &State,
+    rng: &mut impl Rng,
+    ledger: &Ledger,
+    job: &Job,
+    id: TaskId,
+    count: usize,
+) -> Option<Vec<AccountId>> {
+    let (task, needed) = (job.task(id), job.auditors_needed(id)?);
+    let count = match task.promised {
+        None => count + 1,
+        Some(vouchers) if usize::from(vouchers) > 1 + needed => count,
+        Some(_) => return None,
+    };
+    let pool = state.fleet.connectable_accounts();
+    let share = pool.len() as f64 / state.fleet.eligible_accounts().len() as f64;
+    // A coordinator of 0.8.0 would waive the further auditor.
+    let is_safe = ledger.format() >= 8
+        && share >= Risk::NARROWED_SHARE_MIN
+        && pool.len() >= count + involved(task)
+        && job.pipeline.risk.allows_narrowing(needed);
+    let is_worth_it =
+        task.promised.is_some() || is_passing_dearer(state, job, id.stage, needed as f64 * (1.0 - share));
+    (is_safe && is_worth_it).then(|| draw_among(pool, rng, task, count))
+}
+
+/// Whether so many auditors of each task would keep the notaries' link busy for longer than one more auditor each keeps the fleet. They
+/// cannot use the workers' copies of the input either.
+fn is_passing_dearer(state: &State, job: &Job, stage: u8, unconnectable: f64) -> bool {
+    let bytes = unconnectable * estimate::input_bytes(state, job, stage) as f64;
+    let at_once = state.fleet.eligible_accounts().len().min(job.expected_tasks(stage) as usize) as f64;
+    at_once * bytes / state.throughput.fleet().notary_rate > estimate::typical_attempt_s(state, job, stage)
+}
+
+fn draw_among(accounts: &[AccountId], rng: &mut impl Rng, task: &Task, count: usize) -> Vec<AccountId> {
+    // The sample comes in random order, so striking out the involved leaves it uniform.
+    let sample = accounts.sample(rng, count + involved(task));
+    sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+}
+
+fn involved(task: &Task) -> usize {
+    task.signers.len() + task.dissenters.len() + task.auditors.len()
+}
+
 /// Whether audits are what proves this task, and not just a sample.
 fn is_proof(job: &Job, id: TaskId) -> bool {
-    matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(1..))
+    job.auditors_needed(id).is_some()
 }
 
 /// Whether the account has workers here, and none of them can run the job.
@@ -130,6 +177,9 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     if attempt.is_some() || !needs::is_ready(state, job, id, AttemptKind::Audit) {
         return AuditStep::Nothing;
     }
+    if awaits_a_source(state, job, id) {
+        return AuditStep::AwaitTurn;
+    }
     let pool = SlotPool::of(job, id, AttemptKind::Audit);
     let workers =
         state.fleet.of_account(auditor).filter(|runner| runner.serves(pool) && runner.can_run(&job.pipeline));
@@ -151,6 +201,34 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,
         None => AuditStep::End(Silence::Unanswered),
     }
+}
+
+/// Whether each worker that has a task's part of the input is already sending it to an auditor. If all of a proof's auditors asked the producer at once, most
+/// would tire of waiting and turn to the notaries. So they take turns, where the notaries would be slower still. A turn has an end, which no worker can put off.
+fn awaits_a_source(state: &State, job: &Job, id: TaskId) -> bool {
+    let fleet = state.throughput.fleet();
+    let turn_s = SPECULATION_MARGIN * splits::bytes(state, job) as f64 / fleet.line_rate;
+    if id.stage != job.pipeline.input_stage()
+        || !is_proof(job, id)
+        || job.input.bytes as f64 / fleet.notary_rate < turn_s
+    {
+        return false;
+    }
+    let holders = sources::of_input(state, job, id);
+    let is_fetching = |it: &&AttemptState| {
+        it.kind == AttemptKind::Audit
+            && (state.now - it.started).as_secs_f64() < turn_s
+            && holders.iter().all(|holder| holder.id != it.runner)
+    };
+    // One more may queue, if it would not turn to a notary meanwhile.
+    let turns = holders.len() + usize::from(is_patient(state, job, id));
+    !holders.is_empty() && state.attempts_at(job.id, id).filter(is_fetching).count() >= turns
+}
+
+/// Whether a proof's auditors should wait for the workers' copies of a mapper's input. They queue there behind its reducers, and would otherwise
+/// all read it over a link that is scarce.
+pub(crate) fn is_patient(state: &State, job: &Job, id: TaskId) -> bool {
+    is_proof(job, id) && splits::local_workers(state, job, id).next().is_some()
 }
 
 /// Whether a seal will prove the output without waiting for its audits.

@@ -40,6 +40,11 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
 
 /// The input parts of a first-stage task. Each is listed with the workers that keep a copy, or else with those that have run the task.
 pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
+    parts_from(job, id, of_input(state, job, id))
+}
+
+/// Those workers.
+pub(crate) fn of_input(state: &State, job: &Job, id: TaskId) -> Vec<Peer> {
     let soft = state.task(job.id, id);
     let mut holders = peers(splits::local_workers(state, job, id));
     if holders.is_empty() {
@@ -48,7 +53,7 @@ pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
         // One of them may be why the attempt before this one is late.
         holders.clear();
     }
-    parts_from(job, id, holders)
+    holders
 }
 
 /// The same parts, each listed with these workers.

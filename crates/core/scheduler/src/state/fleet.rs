@@ -53,6 +53,8 @@ pub(crate) struct FleetState {
     accounts: Index<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     eligible_accounts: Vec<AccountId>,
+    /// Those of them that have a willing worker to which others can connect.
+    connectable_accounts: Vec<AccountId>,
     /// How many workers each account has that has any, and the most cores that a worker of each eligible one has.
     account_sizes: Quantiles,
     account_cores: Quantiles,
@@ -219,6 +221,10 @@ impl FleetState {
         &self.eligible_accounts
     }
 
+    pub fn connectable_accounts(&self) -> &[AccountId] {
+        &self.connectable_accounts
+    }
+
     /// Adds a runner that does not take work yet.
     ///
     /// A new account's place among equally idle workers is random. If ties went by name, an attacker could choose a
@@ -295,7 +301,7 @@ impl FleetState {
         let Some(runner) = self.runners.get_mut(&id) else { return };
         let (before, counted) = (ranks_of(runner), CensusEntry::of(runner));
         let (was_willing, cores, was_over_limit) = (runner.is_willing(), runner.cores, runner.is_over_limit);
-        let offered = runner.offer;
+        let (offered, was_connectable) = (runner.offer, runner.is_connectable());
         change(runner);
         let after = ranks_of(runner);
         if (offered, before) != (runner.offer, after) {
@@ -309,7 +315,8 @@ impl FleetState {
             *count = if was_over_limit { *count - 1 } else { *count + 1 };
         }
         self.census.replace(counted, CensusEntry::of(runner));
-        let has_changed = (was_willing, cores) != (runner.is_willing(), runner.cores);
+        let has_changed = (was_willing, cores, was_connectable)
+            != (runner.is_willing(), runner.cores, runner.is_connectable());
         if let Some(account) = runner.account.filter(|_| has_changed) {
             let cores_now = runner.cores;
             self.recount_account(account, cores_now);
@@ -319,10 +326,15 @@ impl FleetState {
     /// One of an account's workers has changed, and now has so many `cores`.
     fn recount_account(&mut self, id: AccountId, cores: u32) {
         let is_eligible = self.of_account(id).any(RunnerState::is_willing);
-        match (self.eligible_accounts.binary_search(&id), is_eligible) {
-            (Err(at), true) => self.eligible_accounts.insert(at, id),
-            (Ok(at), false) => _ = self.eligible_accounts.remove(at),
-            _ => {}
+        let is_connectable = self.of_account(id).any(|it| it.is_willing() && it.is_connectable());
+        for (accounts, is_among) in
+            [(&mut self.eligible_accounts, is_eligible), (&mut self.connectable_accounts, is_connectable)]
+        {
+            match (accounts.binary_search(&id), is_among) {
+                (Err(at), true) => accounts.insert(at, id),
+                (Ok(at), false) => _ = accounts.remove(at),
+                _ => {}
+            }
         }
         let (before, all) = (self.accounts[&id].cores, || self.of_account(id).map(|worker| worker.cores));
         let after = match before {
@@ -492,6 +504,12 @@ impl FleetState {
         assert!(
             eligible.iter().eq(&self.eligible_accounts),
             "the auditors' pool is not the willing accounts"
+        );
+        let connectable =
+            self.iter().filter(|it| it.is_willing() && it.is_connectable()).filter_map(|it| it.account);
+        assert!(
+            BTreeSet::from_iter(connectable).iter().eq(&self.connectable_accounts),
+            "the narrowed pool is stale"
         );
         let (mut census, mut sizes, mut cores) = <(Census, Quantiles, Quantiles)>::default();
         for runner in self.iter() {

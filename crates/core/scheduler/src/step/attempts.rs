@@ -12,7 +12,7 @@ use crate::{
     Effect, ProposalId,
     params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        claims, inflow,
+        audits, claims, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
         retry, seals, shares, sources, splits, verdicts,
@@ -134,7 +134,8 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
-        is_adjudicated: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task),
+        is_patient: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task)
+            || kind == AttemptKind::Audit && audits::is_patient(state, job, task),
         granted_bytes: seals::outputs_read(job, task, kind)
             .map(|it| job.granted_bytes(it))
             .min()

@@ -160,7 +160,8 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
         newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
     }
     let root = task.root().expect("only a current output is owed a draw");
-    let auditors = audits::draw(state, rng, job, id, count);
+    let narrowed = audits::draw_narrowed(state, rng, ledger, job, id, count);
+    let auditors = narrowed.unwrap_or_else(|| audits::draw(state, rng, job, id, count));
     state.propose_once(proposal, Command::Draw { job: job.id, task: id, root, auditors });
 }
 
@@ -174,7 +175,7 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
                 state.parked.insert((job.id, id));
                 continue;
             }
-            AuditStep::AwaitRoom => {
+            AuditStep::AwaitRoom | AuditStep::AwaitTurn => {
                 state.parked.insert((job.id, id));
                 continue;
             }

@@ -128,7 +128,7 @@ fn order(state: &mut State, job: &Job, task: TaskId, worker: NodeId, sources: Ve
         replaces: None,
         tally_round: 0,
         diagnose: false,
-        is_adjudicated: false,
+        is_patient: false,
         granted_bytes: 0,
         attachment_holders: Vec::new(),
         plan: PlanId::default(),

@@ -284,7 +284,8 @@ fn price_of_audits(user: &UserPipeline, task: &str, tasks: u64, accounts: u64) -
         );
     }
     format!(
-        "Each {task} will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
+        "Each {task} will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks. \
+         Large tasks may take one more each, if that spares the operator's link.\n\
          If {:.1}% of accounts collude, the chance that these stages go wrong is at most {:.1e}, under the {:.1e} allowed for them.",
         tasks * runs,
         user.draft.risk.hostile_share * 100.0,

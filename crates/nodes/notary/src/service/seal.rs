@@ -33,7 +33,7 @@ enum Basis {
 
 impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
-        let Assignment { job, task, tally_round, is_adjudicated, .. } = *attempt.assignment();
+        let Assignment { job, task, tally_round, is_patient, .. } = *attempt.assignment();
         let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
         // What it implies would be saved under the wrong plan.
         if job.pipeline != attempt.assignment().pipeline {
@@ -43,7 +43,7 @@ impl Notary {
         let seal = seal_of(&*program)?;
         if job.pipeline.has_joint_seals(task.stage) {
             let expected = self.expected(&job, &keys, task).await?;
-            let bytes_max = if is_adjudicated { u64::MAX } else { seal.output_bytes_max(task, expected) };
+            let bytes_max = if is_patient { u64::MAX } else { seal.output_bytes_max(task, expected) };
             return self.seal_jointly(attempt, &keys, expected, bytes_max).await;
         }
         let (basis, bytes_max) = if seal.reads_inputs(task.stage) {
@@ -52,7 +52,7 @@ impl Notary {
             let expected = self.expected(&job, &keys, task).await?;
             (Basis::Tally(expected), seal.output_bytes_max(task, expected))
         };
-        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_adjudicated;
+        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_patient;
         let wanted =
             |table: &PieceTable| (0..if is_oversized(table) { 0 } else { table.0.len() as u32 }).collect();
         let FetchedOutput { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;

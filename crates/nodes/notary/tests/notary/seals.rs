@@ -339,11 +339,11 @@ async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
     let (mut grid, _) = mapped(1).await;
     let liar = grid.worker(Some(PADDED)).await;
     let root = grid.produce(&liar, REDUCER).await.commitment.body.root;
-    grid.is_adjudicated = true;
+    grid.is_patient = true;
     assert!(!grid.seal_holds(0, REDUCER).await, "what a notary's run gave is fetched at any length");
 
     // With no holder, an attempt that asked for a byte would hang.
-    grid.is_adjudicated = false;
+    grid.is_patient = false;
     grid.outputs.get_mut(&REDUCER).unwrap().holders.clear();
     assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, Finding::Oversized { root });
     let root = grid.produce(&liar, MAPPER).await.commitment.body.root;
@@ -388,7 +388,7 @@ async fn a_joint_seal_refuses_outputs_that_are_too_long_together_without_fetchin
     for &shard in &shards {
         grid.produce(&liar, shard).await;
     }
-    grid.is_adjudicated = true;
+    grid.is_patient = true;
     let sealed = Finding::Sealed { root: root(&grid), tally_round: 0, holds: true };
     assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, sealed);
 }

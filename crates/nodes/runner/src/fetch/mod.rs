@@ -28,8 +28,8 @@ pub(crate) use joint::claimed_bytes;
 use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};
-use assay_dataflow::{Pipeline, TaskId};
-use assay_protocol::{AttemptKind, Missing, Peer, Source, is_shared_attachment};
+use assay_dataflow::TaskId;
+use assay_protocol::{Assignment, AttemptKind, Missing, Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::{SourceUpdate, Sources};
@@ -57,7 +57,8 @@ pub struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     /// Fetches all that a task reads: uploaded parts in the first stage, and producers' pieces after that.
-    pub async fn inputs(self, pipeline: &Pipeline, sources: &mut Sources) -> io::Result<TaskInputs> {
+    pub async fn inputs(self, assignment: &Assignment, sources: &mut Sources) -> io::Result<TaskInputs> {
+        let pipeline = &assignment.pipeline;
         let pieces = match self.client.capability.body.fetched_stage() {
             Some(stage) => {
                 let piece = pipeline.reads(self.client.capability.body.task).piece;
@@ -69,7 +70,12 @@ impl Fetcher<'_> {
                     Some((*source.table.as_ref()?.0.first()?, source.holders.clone()))
                 };
                 let parts: Option<Vec<_>> = sources.known().iter().map(part).collect();
-                self.uploaded(UploadKind::Part, parts.ok_or(StepError::UnnamedPart)?).await?
+                self.uploaded(
+                    UploadKind::Part,
+                    parts.ok_or(StepError::UnnamedPart)?,
+                    assignment.spares_notaries(),
+                )
+                .await?
             }
         };
         // No update of the sources is taken in after the last piece, so the manifest names exactly the roots that were
@@ -83,7 +89,8 @@ impl Fetcher<'_> {
             let count = if is_shared_attachment(&name) { holders.len() } else { 0 };
             (name, holders.iter().cycle().skip(at).take(count).cloned().collect())
         };
-        self.uploaded(UploadKind::Attachment, names.iter().enumerate().map(with_holders).collect()).await
+        self.uploaded(UploadKind::Attachment, names.iter().enumerate().map(with_holders).collect(), false)
+            .await
     }
 
     /// Fetches the piece with this index from every source.
@@ -204,6 +211,7 @@ impl Fetcher<'_> {
         self,
         kind: UploadKind,
         inputs: Vec<(PieceRef, Vec<Peer>)>,
+        spares_notaries: bool,
     ) -> io::Result<Vec<Piece>> {
         let (node, reader) = (self.client.node, &self.client.capability.body);
         if let Some(store) = node.role.store() {
@@ -211,7 +219,7 @@ impl Fetcher<'_> {
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
         let mut driver = FetchDriver::new(self, inputs.len(), Reporting::Silent);
-        if kind == UploadKind::Part && reader.is_background {
+        if spares_notaries {
             driver.spare_notaries();
         }
         // A copy of a split exists to spare the notaries' link.

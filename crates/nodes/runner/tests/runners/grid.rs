@@ -253,7 +253,7 @@ impl Grid {
             replaces: None,
             tally_round: 0,
             diagnose: false,
-            is_adjudicated: false,
+            is_patient: false,
             granted_bytes: 0,
             kept: Default::default(),
             attachment_holders: Vec::new(),

@@ -1,6 +1,7 @@
 //! Attacks on a job's progress that tell no lie, or none that is caught. Each of them once worked.
 
 mod draws;
+mod narrowed_draws;
 mod sessions;
 mod slow_senders;
 mod stallers;

@@ -44,3 +44,28 @@ fn a_newcomers_mapper_is_audited_no_more_often() {
     let audits = attempts(&grid, job, 0, AttemptKind::Audit).len();
     assert!((1..20).contains(&audits), "{audits}");
 }
+
+/// How often the notaries send the input of 40 tasks, which six accounts each audit, and how many of those they run.
+fn input_sent_to_auditors(first_producer: Behaviour) -> (f64, u64) {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(250), ..Timing::default() });
+    grid.add_notary(MachineModel::NOTARY.with_links_times(0.1));
+    add(&mut grid, 300, MachineModel::HOME);
+    let mut model = job(4e9, 40, 1).with_proof_method(ProofMethod::FullAudit(6));
+    model.stages.drain(1..3);
+    (model.stages[1].proof_method, model.stages[0].forward_bytes) = (ProofMethod::NotaryRun, 10_000);
+    let (input_bytes, job) = (model.input_bytes, grid.submit(model.with_tasks_of(60, 0..1)));
+    let first = producer(&mut grid, job, FIRST_MAPPER);
+    grid.set_behaviour(first, first_producer);
+    finish(&mut grid, job);
+    let runs = attempts(&grid, job, 0, AttemptKind::Adjudicate).len() as u64;
+    (grid.totals().input_bytes_from_notaries as f64 / input_bytes as f64, runs)
+}
+
+#[test]
+fn auditors_take_turns_at_the_workers_copies_of_the_input_and_a_withholder_gains_nothing() {
+    for (times, notary_runs) in
+        [Behaviour::Honest, Behaviour::SendsInputSlowly(1.0)].map(input_sent_to_auditors)
+    {
+        assert!(times < 2.0 && notary_runs == 0, "{times} times, and {notary_runs} runs");
+    }
+}

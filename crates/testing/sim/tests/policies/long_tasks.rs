@@ -157,3 +157,10 @@ fn an_auditor_that_stalls_is_waited_for_by_its_tasks_time_and_not_by_the_fuel() 
     stall(&mut grid, auditor);
     assert!(grid.run_until(2 * MINUTE, |grid| grid.is_right(job)));
 }
+
+/// Every account audits every task, so each has eleven audits in line for its one core, and one of those is long.
+#[test]
+fn audits_that_wait_for_a_core_do_not_go_to_a_notary() {
+    let seconds = [&[300.0][..], &[20.0; 11]].concat();
+    assert_eq!([cost(12, &[20.0; 12], 11).1, cost(12, &seconds, 11).1], [0.0; 2]);
+}

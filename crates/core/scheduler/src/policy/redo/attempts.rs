@@ -12,7 +12,7 @@ use crate::{
         FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
         WORKER_FAILURES_MAX,
     },
-    policy::{estimate, outsized, pace, shuffle},
+    policy::{audits, estimate, outsized, pace, shuffle},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -145,7 +145,10 @@ fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
 pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
     let soft = &state.jobs[&job.id];
     let since = attempt.started.max(soft.notaries_out_at);
-    let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
+    let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else {
+        // In the first stage, only an audit's clock can stand still.
+        return Some(if attempt.kind == AttemptKind::Audit { since.max(attempt.clock_start) } else { since });
+    };
     let produced = if attempt.pool == SlotPool::Wide { soft.stage(producers).all_committed? } else { since };
     Some(since.max(produced).max(attempt.clock_start))
 }
@@ -157,8 +160,13 @@ pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &Attemp
     if attempt.kind == AttemptKind::Audit && waits_for_a_core(state, job, attempt) {
         return state.now;
     }
-    let pause =
-        if is_overtaken(state, attempt) { Duration::ZERO } else { state.throughput.job(job.id).newly_flowed };
+    let reads_the_store = job.pipeline.producer_stage(attempt.task.stage).is_none()
+        && !(attempt.reads_from_workers && audits::is_patient(state, job, attempt.task));
+    let pause = if reads_the_store || is_overtaken(state, attempt) {
+        Duration::ZERO
+    } else {
+        state.throughput.job(job.id).newly_flowed
+    };
     unhindered_since(state, job, attempt).map_or(attempt.clock_start, |since| state.now.min(since + pause))
 }
 

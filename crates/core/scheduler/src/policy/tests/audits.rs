@@ -204,3 +204,32 @@ fn an_audit_waits_for_room_only_if_the_job_can_finish_without_it() {
     fixture.seal(REDUCER);
     assert_eq!(next_step(&fixture), AuditStep::End(Silence::Overdue));
 }
+
+/// Ten accounts, of which two cannot be connected to. A reducer that reads 100 MB has its output.
+fn before_a_narrowed_draw(hostile_share: f64) -> Fixture {
+    let risk = Risk { hostile_share, ..Risk::default() };
+    let mut fixture = Fixture::new(Pipeline { risk, ..pipeline(1, [ProofMethod::FullAudit(2); 3]) });
+    for worker in [8, 9] {
+        fixture.add_worker(worker, worker);
+        fixture.change(worker, |worker| worker.peer.reach = assay_protocol::Reach::Hard);
+    }
+    fixture.commit(0, MAPPER, MB);
+    fixture.commit(0, REDUCER, MB);
+    fixture.stage(MAPPER).run_time.push(None, seconds(1));
+    fixture.stage(MAPPER).output_bytes.push(None, 80 * MB);
+    fixture
+}
+
+#[test]
+fn a_draw_is_narrowed_only_in_format_8_and_at_a_share_that_the_further_auditor_makes_up_for() {
+    let narrowed = |fixture: &Fixture, ledger: &Ledger, task| {
+        let rng = &mut StdRng::seed_from_u64(1);
+        audits::draw_narrowed(&fixture.state, rng, ledger, &fixture.job, task, 2).map(|drawn| drawn.len())
+    };
+    let (usual, wary) = (before_a_narrowed_draw(0.02), before_a_narrowed_draw(0.4));
+    assert_eq!(narrowed(&usual, &usual.ledger, REDUCER), Some(3));
+    assert_eq!(narrowed(&wary, &wary.ledger, REDUCER), None);
+    let mut older = Ledger::at_start_of_log();
+    older.apply(Command::Activate(assay_ledger::Format::V7), &mut Vec::new());
+    assert_eq!((older.format(), narrowed(&usual, &older, REDUCER)), (7, None));
+}

@@ -144,7 +144,7 @@ fn an_output_that_is_too_long_is_sealed_once_a_notary_has_had_no_room_even_to_ha
         assert_eq!(fixture.state.effects.iter().any(is_waiver), is_waived);
     }
     fixture.apply(Command::WaiveLength(JOB, REDUCER));
-    assert!(assign(&mut fixture, AttemptKind::Seal).is_adjudicated);
+    assert!(assign(&mut fixture, AttemptKind::Seal).is_patient);
 }
 
 #[test]
