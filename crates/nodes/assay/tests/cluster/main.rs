@@ -82,6 +82,7 @@ mod snakemake;
 mod stalls;
 mod storage;
 mod study;
+mod study_search;
 mod upgrade;
 mod uploads;
 mod user_seals;
