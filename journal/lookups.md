@@ -49,7 +49,7 @@ A proof needs the hashes of all that it leaves out. Graph tasks compute those, b
 The price is that a notary reads the whole result again after each restart: at that pace, 18 minutes for 420 GB. Callers are told to ask again meanwhile, and the work goes on without them.
 Clients and coordinators choose the same notary for a job, so only one pays. If restarts prove frequent, keep the cache on the notary's disk.
 
-The index holds subtrees for *spans* of 64 kB, and not each bucket's hash. A hash for each bucket would take up to 75 MB even for a result of modest size, and a stranger who asked for a few published results in turn could then
+The index holds subtrees for *spans* of 64 kB, [each of up to about 128 buckets](study-search.md#what-each-change-gained), and not each bucket's hash. A hash for each bucket would take up to 75 MB even for a result of modest size, and a stranger who asked for a few published results in turn could then
 keep the notaries indexing for ever.
 
 ## Reading only the spans
