@@ -134,7 +134,7 @@ pub enum StudyRefusal {
     #[error("the study's samples are counted with {0}. Give the same options, or another --name")]
     OtherParams(String),
     /// This sample's job is not the one that the request replaces.
-    #[error("another command has changed sample {0} meanwhile, so nothing was added; run this one again")]
+    #[error("another command has changed sample {0} meanwhile")]
     SampleChanged(String),
     /// The submitter's studies would take too much of the ledger.
     #[error(

@@ -18,7 +18,16 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     if let Some(id) = JobId::parse_whole(text) {
         return ledger.job(id).ok_or_else(|| no_job(text));
     }
-    let fitting: Vec<_> = named(ledger, text).chain(beginning_with(ledger, text)).collect();
+    let mut fitting: Vec<_> = named(ledger, text).collect();
+    // A sample may have had jobs that never entered its study: before the upgrade, or from a command that was overtaken.
+    if let Some(&sample) = fitting.iter().find(|job| ledger.sample_of(job.id).is_some()) {
+        fitting.retain(|job| {
+            job.number >= sample.number
+                || ledger.owner(job.id) != ledger.owner(sample.id)
+                || ledger.sample_of(job.id).is_some()
+        });
+    }
+    fitting.extend(beginning_with(ledger, text));
     if fitting.is_empty() && ledger.studies().any(|study| study.name == text) {
         return Err(Cause::NotFound
             .because(format!("{text} is a study, and no job; see `assay study status {text}`")));

@@ -104,9 +104,20 @@ impl Submit {
             Ok(Work::Done(id)) => Some((row.sample.as_str(), id)),
             _ => None,
         }));
-        if let Some(id) = study {
-            let added = add_to_study(client, id, params, &rows).await;
-            added.with_context(|| format!("the samples were not added to the study. {RESUME}"))?;
+        let refusal = |row: &Row| Some(format!("sample {}: {:#}", row.sample, row.work.as_ref().err()?));
+        let mut refusals = Vec::from_iter(rows.iter().filter_map(refusal));
+        let (refused, all) = (refusals.len(), count(rows.len() as u64, "sample"));
+        if let Some(stop) = &stop {
+            refusals
+                .push(format!("{stop:#}\nOf {all}, {} were not reached.", rows.len() - jobs.len() - refused));
+        } else if refused > 0 {
+            refusals.push(format!("{refused} of {all} could not be submitted. Every other has its job"));
+        }
+        if let Some(id) = study
+            && let Err(why) = add_to_study(client, id, params, &rows).await
+        {
+            refusals.push(format!("no sample was added to the study: {why}\n{RESUME}"));
+            bail!(refusals.join("\n"));
         }
         if !output.json {
             let lines: String = jobs.iter().map(|(sample, id)| format!("{sample}\t{id}\n")).collect();
@@ -115,21 +126,7 @@ impl Submit {
             let row = |&(sample, id)| SampleJob { sample, job: Acknowledged { id } };
             output.print(&Vec::from_iter(jobs.iter().map(row)), "")?;
         }
-        let refusal = |row: &Row| Some(format!("sample {}: {:#}", row.sample, row.work.as_ref().err()?));
-        let mut refusals = Vec::from_iter(rows.iter().filter_map(refusal));
-        if let Some(stop) = stop {
-            let left = count((rows.len() - jobs.len() - refusals.len()) as u64, "sample");
-            refusals.push(format!("{stop:#}\nThe sheet was left with {left} still to submit."));
-            bail!(refusals.join("\n"));
-        }
-        if !refusals.is_empty() {
-            refusals.push(format!(
-                "{} of {} could not be submitted. Every other has its job",
-                refusals.len(),
-                count(rows.len() as u64, "sample")
-            ));
-        }
-        if self.wait {
+        if self.wait && stop.is_none() {
             refusals.extend(wait_for_all(client, &jobs, output).await?);
         }
         ensure!(refusals.is_empty(), refusals.join("\n"));
