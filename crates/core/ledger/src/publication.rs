@@ -31,7 +31,7 @@ impl Job {
 impl Ledger {
     /// The job, if anybody may see its result: by itself, or as a sample of a study, whose page is then given.
     pub fn published(&self, id: JobId) -> Option<(&Job, &Publication)> {
-        Some((self.job(id)?, self.own_page(id).or_else(|| self.page_of_sample(id))?))
+        Some((self.job(id)?, self.own_page(id).or_else(|| Some(&self.published_with(id)?.1.page))?))
     }
 
     /// The job's own page, if anybody may see that.

@@ -144,6 +144,7 @@ fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<ReadFile> {
 fn are_twins(one: &ReadFile, other: &ReadFile) -> anyhow::Result<bool> {
     let checksums = one.0.sha256.zip(other.0.sha256);
     Ok(one.0.bytes == other.0.bytes
+        && one.0.name != other.0.name
         && match (&one.1, &other.1, checksums) {
             (Place::Unknown, ..) | (_, Place::Unknown, _) => false,
             (.., Some((one, other))) => one == other,

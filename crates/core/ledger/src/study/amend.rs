@@ -1,6 +1,9 @@
 //! Adding a sheet to a study.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
@@ -73,8 +76,13 @@ impl Ledger {
             study.params = amendment.params;
             study.version = version;
         }
-        let mut by_name: BTreeMap<_, _> = before.samples.iter().map(|it| it.name.clone()).zip(0..).collect();
+        let by_name: BTreeMap<_, _> = before.samples.iter().map(|it| it.name.clone()).zip(0..).collect();
+        // Each change copies its sample's fields, so repeats could hold the log up.
+        let mut named = BTreeSet::new();
         for (name, fields, change) in amendment.samples {
+            if !named.insert(name.clone()) {
+                return Err(Refusal::InvalidJob(format!("sample {name} is listed twice")));
+            }
             let place = by_name.get(&name).copied().unwrap_or(study.samples.len());
             let earlier = study.samples.get(place).map(Sample::newest);
             let Some(record) = self.changed(&study, (&name, earlier), fields, change)? else { continue };
@@ -85,13 +93,13 @@ impl Ledger {
                 return Err(Refusal::InvalidJob(format!("job {job} is another sample of the study")));
             }
             study.bytes += record.bytes(&name);
+            if study.bytes > super::SUBMITTER_BYTES_MAX {
+                return Err(StudyRefusal::TooLarge.into());
+            }
             study.version = version;
             match study.samples.get_mut(place) {
                 Some(sample) => sample.records.push(record),
-                None => {
-                    by_name.insert(name.clone(), place);
-                    study.samples.push_back(Sample { name, records: vec![record] });
-                }
+                None => study.samples.push_back(Sample { name, records: vec![record] }),
             }
         }
         self.store_study(study)?;

@@ -53,10 +53,10 @@ impl Ledger {
         self.jobs().filter(|job| job.publication.is_some()).map(|job| job.id).chain(studies)
     }
 
-    /// The page of a study through which anybody may see this job's result.
-    pub(crate) fn page_of_sample(&self, job: JobId) -> Option<&Publication> {
+    /// A study through which anybody may see this job's result.
+    pub fn published_with(&self, job: JobId) -> Option<(&Study, &StudyPublication)> {
         let mut published = self.studies_of(job).filter_map(|(study, _)| self.published_study(study.id));
-        published.find(|(_, it)| it.jobs.contains(&job)).map(|(_, it)| &it.page)
+        published.find(|(_, it)| it.jobs.contains(&job))
     }
 
     /// A study whose publication keeps this job's result, even while that is hidden.

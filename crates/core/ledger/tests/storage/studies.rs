@@ -117,6 +117,8 @@ fn a_sheet_that_does_not_fit_changes_nothing() {
     let stale = amend(&[("b", SampleChange::Unsubmitted("absent".into())), ("a", job(3, Some(1)))]);
     assert_eq!(grid.order(stale), refused(StudyRefusal::SampleChanged("a".into())));
     assert!(matches!(grid.order(amend(&[("b", job(2, None))])), Outcome::Refused(Refusal::InvalidJob(_))));
+    let twice = amend(&[("b", job(3, None)), ("b", SampleChange::Fields)]);
+    assert!(matches!(grid.order(twice), Outcome::Refused(Refusal::InvalidJob(_))));
     assert_eq!(grid.order(amend(&[("b", job(9, None))])), Outcome::Refused(Refusal::UnknownJob));
     assert_eq!(grid.order(open(JobId(101), OWNER, "k21")), refused(StudyRefusal::OtherParams("k31".into())));
     let fields = [("note".into(), "x".repeat(32 << 20))].into();

@@ -121,6 +121,10 @@ fn a_sheets_jobs_from_before_the_upgrade_become_a_study_after_it() {
     let status = grid.new_client(["study", "status", "march"]).succeed().unwrap();
     assert!(status.contains(&grid.reads.root.to_string()), "{status}");
     grid.cluster.command(["job", "status", "march-ann"]).succeed().unwrap();
+    let published = grid.new_client(["study", "publish", "march"]).output().unwrap();
+    assert!(
+        published.status.success() && String::from_utf8_lossy(&published.stderr).contains("local folders")
+    );
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Publish {
 }
 
 /// The receipt of a job from before format 8 has its files' folders. Any has the paths at which a command opens its side inputs.
-fn local_path_in(mut receipt: Receipt) -> Option<String> {
+pub(super) fn local_path_in(mut receipt: Receipt) -> Option<String> {
     let side_paths = assay_sandbox::side_paths(&receipt.program);
     receipt.file_names_mut().map(std::mem::take).chain(side_paths).find(|name| without_folders(name) != name)
 }

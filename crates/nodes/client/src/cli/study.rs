@@ -12,6 +12,7 @@ use assay_api::{
     NewSample, NewStudyPage, SampleState, SampleStatus, StudyAmendment, StudyQuery, StudyStatus,
 };
 use assay_dataflow::DatasetName;
+use assay_program::shown_name;
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -23,6 +24,7 @@ use super::{
     dataset,
     job::{parse_time, selection},
     output::{Printer, bar, count, interruptible},
+    publish::local_path_in,
     result::warn_if_unpinned,
 };
 use crate::{Client, Error, Selection, study_folder::verify_study};
@@ -32,8 +34,8 @@ const STUDY: &str = "A study's name or id. Add @VERSION for an earlier version";
 const STUDY_TO_CHANGE: &str = "A study's id, or the name of one of your own";
 const OWN: StudyQuery = StudyQuery { to_change: true, files: false };
 const SAMPLES_BAR: &str = "{prefix:>10} {bar:32.cyan/dim} {human_pos}/{human_len} samples  {eta} left";
-/// Each is an entry in the log, and those that come together share a write to the disk.
-const DELETIONS_AT_ONCE: usize = 16;
+/// For a request that each sample needs. Those that come together share a round of the coordinators.
+const REQUESTS_AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -152,6 +154,8 @@ impl Publish {
         let Self { study: text, title, description, authors, licence, doi } = self;
         let study = client.study_with(bare(&text), OWN).await?.summary;
         let version = names_version(&text, &study.name).then_some(study.version);
+        let public = study.publication.map(|page| page.versions).unwrap_or_default();
+        let was_public = version.map_or(!public.is_empty(), |version| public.contains(&version));
         let authors = Some(authors).filter(|authors| !authors.is_empty());
         let doi = doi.map(|doi| doi.trim_start_matches("https://doi.org/").trim_start_matches("doi:").into());
         let page = NewStudyPage { version, title, description, authors, licence, doi };
@@ -163,6 +167,9 @@ impl Publish {
             "Anybody can now download and search version {version}, and see its samples' names, fields and files' names. It does \
              not expire."
         );
+        if !was_public {
+            warn_of_folders(client, &format!("{}@{version}", study.id)).await?;
+        }
         if newest_public < Some(study.version) {
             eprintln!(
                 "Version {1} stays private. To publish it too: assay study publish {0}@{1}",
@@ -171,6 +178,26 @@ impl Publish {
         }
         output.print(&json!({ "id": page.id, "url": page.url, "version": version }), &page.url)
     }
+}
+
+/// A study may have taken over jobs from before format 8.
+async fn warn_of_folders(client: &Client, study: &str) -> anyhow::Result<()> {
+    let counted =
+        client.study(study).await?.samples.into_iter().filter(|it| it.state == SampleState::Counted);
+    let mut receipts = stream::iter(counted.filter_map(|it| it.job))
+        .map(|job| client.receipt(job))
+        .buffered(REQUESTS_AT_ONCE);
+    while let Some(signed) = receipts.next().await {
+        if let Some(path) = local_path_in(signed?.receipt) {
+            eprintln!(
+                "warning: its samples' receipts are public too, and those from before release 0.9.0 have local folders, as in {}. \
+                 If those are private, unpublish the study, and submit its sheet under another name.",
+                shown_name(&path)
+            );
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// A command that takes only studies needs no `study:`, but may be given it.
@@ -294,8 +321,7 @@ async fn delete(client: &Client, text: &str, with_inputs: bool, output: Printer)
     let mut refusal = None;
     while with_inputs && !datasets.is_empty() {
         let delete = async |&name: &DatasetName| Some((name, client.delete_dataset(name).await.err()?));
-        let outcomes: Vec<_> =
-            stream::iter(&datasets).map(delete).buffered(DELETIONS_AT_ONCE).collect().await;
+        let outcomes: Vec<_> = stream::iter(&datasets).map(delete).buffered(REQUESTS_AT_ONCE).collect().await;
         let (left, mut refusals): (Vec<_>, Vec<_>) = outcomes.into_iter().flatten().unzip();
         if std::mem::replace(&mut datasets, left).len() == refusals.len() {
             refusal = Some(refusals.swap_remove(0));

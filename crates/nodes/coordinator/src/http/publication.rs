@@ -70,7 +70,13 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
     submitter.may_change(job)?;
     submitter.order(&shared, Action::SetPublication(job, None)).await?;
     crate::barred::peers::save_at_majority(&shared).await;
-    Ok(Json(()))
+    match auth::read(&shared).await?.published_with(job) {
+        Some((study, _)) => Err(assay_api::Cause::Conflict.because(format!(
+            "job {job} is still public, as a sample of a published study; to withdraw it, run `assay study unpublish {}`",
+            study.id
+        ))),
+        None => Ok(Json(())),
+    }
 }
 
 /// Describe a published result.

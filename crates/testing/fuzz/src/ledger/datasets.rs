@@ -5,8 +5,8 @@ use std::time::Duration;
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{DatasetName, JobId, Pipeline, ResultSize, TaskId};
 use assay_ledger::{
-    Action, AuditPolicy, Backup, Command, DiskFacts, Extension, FinishedSource, Ledger, Order, StoreMeasure,
-    Submission, Terms, Upload,
+    Action, Amendment, AuditPolicy, Backup, Command, DiskFacts, Extension, FinishedSource, Ledger, Order,
+    SampleChange, StoreMeasure, StudyAction, Submission, Terms, Upload,
 };
 use assay_program::InputSummary;
 use assay_protocol::{Copies, FORMATS};
@@ -49,6 +49,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
         stores_due,
     }));
     history.submit(JobId(4), &[joined], false, &["one", "two"]);
+    history.make_study(JobId(100), [1, 2, 4].map(JobId));
     history.order(Action::DeleteDataset(kept));
     for job in [1, 2].map(JobId).into_iter().chain(start.jobs().map(|job| job.id)) {
         history.order(Action::Fail { job, reason: "cancelled".into(), at: 1 });
@@ -58,6 +59,7 @@ pub fn log(start: &Ledger) -> Vec<Command> {
     history.order(Action::Fail { job: JobId(5), reason: "cancelled".into(), at: 1 });
     history.order(Action::KeepUpload(JobId(2)));
     history.order(Action::Abandon(JobId(4)));
+    history.order(Action::Study(StudyAction::Delete(JobId(100), 1).into()));
     history.order(Action::DeleteDataset(joined));
     history.order(Action::SetRetention { seconds: Some(60), delete_older: true });
     history.apply(Command::ColdStart { term: 1 << 60 });
@@ -80,6 +82,20 @@ impl History {
         self.apply(Command::Order(
             Order { token: Hash([0; 32]), request, edits_seen, is_tagged: true, action }.into(),
         ));
+    }
+
+    /// Its one sample has these jobs in turn.
+    fn make_study(&mut self, id: JobId, jobs: [JobId; 3]) {
+        let (owner, name, params) = ("ada".into(), "march".into(), String::new());
+        self.order(Action::Study(StudyAction::Open { id, owner, name, params, at: 1 }.into()));
+        let mut replaces = None;
+        for job in jobs {
+            let samples = vec![("ann".into(), Default::default(), SampleChange::Job { job, replaces })];
+            self.order(Action::Study(
+                StudyAction::Amend(id, Amendment { params: String::new(), samples }).into(),
+            ));
+            replaces = Some(job);
+        }
     }
 
     fn begin_early(&mut self, id: JobId) {

@@ -38,6 +38,11 @@ pub(super) struct SampleRequest {
 }
 
 impl SampleRequest {
+    /// Whether a dataset is among its files.
+    pub fn reads_kept(&self) -> bool {
+        self.files.iter().any(|name| dataset::id_in(name).is_some())
+    }
+
     /// Whether it reads only a dataset, and so has nothing to upload or keep.
     pub fn is_all_kept(&self) -> bool {
         self.files.iter().all(|name| dataset::id_in(name).is_some())

@@ -236,7 +236,7 @@ impl Submit {
         mut request: SampleRequest,
         earlier: Option<&SampleStatus>,
     ) -> anyhow::Result<Work> {
-        let is_recount = request.files.iter().any(|name| dataset::id_in(name).is_some());
+        let is_recount = request.reads_kept();
         if let Some(SampleStatus { name, version: 1.., .. }) =
             earlier.filter(|it| it.files.is_empty() && !is_recount)
         {
@@ -281,7 +281,9 @@ impl Submit {
         let mut unkept = 0;
         for row in rows {
             if let Ok(Work::Count(request, input)) = &row.work {
-                earlier.remove(&row.sample);
+                if !request.reads_kept() {
+                    earlier.remove(&row.sample);
+                }
                 unkept += u64::from(input.is_some() && !request.keep_input);
             }
         }
@@ -329,6 +331,8 @@ impl Submit {
                 return Ok(());
             }
         };
+        let reads =
+            if request.reads_kept() { "its kept reads and any further files" } else { "the sheet's files" };
         row.work = Ok(Work::Done(id));
         let failure = if is_earlier { client.status(id).await?.failure } else { None };
         match (failure, row.earlier.filter(|&earlier| earlier != id)) {
@@ -337,7 +341,7 @@ impl Submit {
                 show::failure(&why)
             ),
             (None, Some(earlier)) => {
-                eprintln!("{sample} has a new version: job {id} takes the place of {earlier}.")
+                eprintln!("{sample} has a new version, of {reads}: job {id} takes the place of {earlier}.")
             }
             (None, None) if is_earlier => eprintln!("{sample} already has job {id}."),
             (None, None) => eprintln!("{sample} is job {id}."),

@@ -130,6 +130,16 @@ fn kept_reads_are_pooled_and_counted_at_another_k_with_no_file_at_hand() {
 }
 
 #[test]
+fn a_sheet_that_swaps_two_samples_files_mixes_no_reads() {
+    let scene = Scene::new(1);
+    scene.added("ann,a.fq,x bo,b.fq,x", "--keep-input");
+    assert!(scene.add("ann,b.fq,x bo,a.fq,x", "").0.contains("2 of 2 samples could not be submitted"));
+    assert_eq!(scene.study("march"), (1, scene.counts(["a.fq", "b.fq"])));
+    scene.added("ann,b.fq,x bo,a.fq,x", "--replace");
+    assert_eq!(scene.study("march"), (2, scene.counts(["b.fq", "a.fq"])));
+}
+
+#[test]
 fn no_change_to_a_fetched_study_passes_its_check() {
     let scene = Scene::new(1);
     scene.added("ann,a.fq,marsh ../bo,b.fq,harbour", "");
@@ -180,6 +190,7 @@ fn samples_that_are_added_after_publishing_stay_private() {
     assert_eq!(shown["checksum"], scene.json("study fetch march@1 --out first")["checksum"]);
     assert!(is_public("ann") && !is_public("bo"));
     assert!(public(&format!("studies/{id}@2/study.json")).is_none() && public("studies/march").is_none());
+    assert!(scene.refusal("assay job unpublish march-ann").contains("still public"));
     for deletion in ["job delete march-ann", "study delete march"] {
         assert!(scene.refusal(&format!("assay {deletion}")).contains("is published"));
     }
