@@ -535,6 +535,7 @@ A limit was also often written into the documents where a few lines would have m
 | [restart-bars-honest-pcs](restart-bars-honest-pcs.md) | After a restart, notaries barred honest PCs as over their cap |
 | [restart-confirms-thief](restart-confirms-thief.md) | A worker that a thief misled just before a restart, or while the other coordinators were silent, stayed with the thief |
 | [restart-in-backup-splits-ledger](restart-in-backup-splits-ledger.md) | A restart during a backup made the replicas differ |
+| [restarted-coordinator-seems-old](restarted-coordinator-seems-old.md) | A sheet was left out of its study after a coordinator's restart |
 | [restarting-client-keeps-claim](restarting-client-keeps-claim.md) | A client that restarted every minute kept all others out |
 | [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |

@@ -32,8 +32,7 @@ impl Client {
 
     /// Refuses to `act` while a host of 0.8.0 may be left, which would ignore the request.
     pub(crate) async fn require_release_9(&self, act: &str) -> Result<(), Error> {
-        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
-        if cluster.format < FORMAT_WITH_VERSION {
+        if self.active_format().await? < FORMAT_WITH_VERSION {
             let why = format!(
                 "the grid cannot {act} until its operator has upgraded to 0.9.0 and run `assay cluster activate`"
             );
@@ -42,9 +41,24 @@ impl Client {
         Ok(())
     }
 
+    pub(crate) async fn active_format(&self) -> Result<u32, Error> {
+        Ok(self.cluster_with_format().await?.format)
+    }
+
+    /// A coordinator answers this even before it has caught up, and then with an earlier format than the grid's.
+    async fn cluster_with_format(&self) -> Result<ClusterStatus, Error> {
+        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
+        if cluster.format >= FORMAT_WITH_VERSION || !cluster.stale {
+            return Ok(cluster);
+        }
+        // Only one that has caught up answers this, and the next request goes to the same.
+        self.retention().await?;
+        self.get("/v1/cluster").await
+    }
+
     /// A job runs only on the workers that have its version, so the new one waits until half of them do.
     async fn version_in_use(&self) -> Result<u32, Error> {
-        let cluster: ClusterStatus = self.get("/v1/cluster").await?;
+        let cluster = self.cluster_with_format().await?;
         if cluster.format < FORMAT_WITH_VERSION {
             return Ok(UNGROUPED_VERSION);
         }

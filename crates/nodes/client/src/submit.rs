@@ -11,8 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    Cause, ClusterStatus, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
-    check_stated_sound,
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_stated_sound,
     notary::{Measured, UNREAD, parse_bearer},
     signed_url::without_signature,
 };
@@ -256,10 +255,6 @@ impl Client {
     /// See [`check_stated_sound`].
     pub(crate) async fn check_doubted(&self, input: &str, is_stated: bool) -> Result<(), Error> {
         Ok(check_stated_sound(input, is_stated, self.active_format().await?)?)
-    }
-
-    pub(crate) async fn active_format(&self) -> Result<u32, Error> {
-        Ok(self.get::<ClusterStatus>("/v1/cluster").await?.format)
     }
 
     /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are

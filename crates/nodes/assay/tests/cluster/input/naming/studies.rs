@@ -202,6 +202,21 @@ fn samples_that_are_added_after_publishing_stay_private() {
 }
 
 #[test]
+fn a_coordinator_that_has_just_restarted_is_not_taken_for_one_of_an_earlier_release() {
+    let mut scene = Scene { cluster: cluster("--coordinators 3 --notaries 1 --workers 1"), ..Scene::new(1) };
+    let names = ["coordinator-0", "coordinator-1", "coordinator-2"];
+    names.iter().for_each(|name| scene.cluster.kill(name));
+    scene.cluster.restart(names[0]).unwrap();
+    scene.run(
+        "for _ in {1..600}; do assay cluster status --json | grep -q stale && exit; sleep 0.1; done; false",
+    );
+    let (said, has_succeeded) = scene.add("ann,a.fq,marsh", "");
+    assert!(!has_succeeded && !said.contains("activate"), "{said}");
+    let said = scene.refusal("assay job submit --trim-tails a.fq");
+    assert!(!said.contains("activate"), "{said}");
+}
+
+#[test]
 fn a_submitter_with_a_quota_of_one_job_has_a_study_of_their_own() {
     let scene = Scene::new(1);
     scene.added("ann,a.fq,x", "");
