@@ -10,7 +10,7 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Pipeline;
+use crate::{Pipeline, ProgramRef};
 
 /// The most that one task of a user's stage may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,26 @@ impl fmt::Display for Capacity {
             (false, gib) => write!(f, "tasks of {gib} GiB"),
             (true, gib) => write!(f, "long tasks of {gib} GiB"),
         }
+    }
+}
+
+impl ProgramRef {
+    /// For each stage of a user's pipeline, the disk that a task sets aside for scratch files. It is empty for a built-in program.
+    ///
+    /// This belongs in [`Budget`], but that is sent to workers of release 0.8.0, which could not read another field. So it is the
+    /// one thing that the engine reads of a program's parameters. Keep the answer, since they are parsed each time.
+    pub fn scratch_bytes(&self) -> Vec<u64> {
+        #[derive(Deserialize)]
+        struct Params {
+            kernels: Vec<Kernel>,
+        }
+        #[derive(Deserialize)]
+        struct Kernel {
+            #[serde(default)]
+            scratch_bytes: u64,
+        }
+        let kernels = serde_json::from_str(&self.params).map_or(Vec::new(), |params: Params| params.kernels);
+        kernels.iter().map(|kernel| kernel.scratch_bytes).collect()
     }
 }
 

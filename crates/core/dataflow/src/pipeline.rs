@@ -21,7 +21,7 @@ pub struct Pipeline {
     pub risk: Risk,
 }
 
-/// Which code runs, exactly. The engine passes it on and never looks inside.
+/// Which code runs, exactly. The engine passes it on, and reads only its [`scratch_bytes`](Self::scratch_bytes).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramRef {
     /// The program's name in a runner's catalog: `wasm` for every user's pipeline.

@@ -40,7 +40,7 @@ pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};
 pub use repeats::SeenFiles;
-pub use scratch::{Scratch, ScratchFile, ScratchPiece};
+pub use scratch::{ReservedFile, Scratch, ScratchFile, ScratchPiece};
 pub use seal::{Seal, Tallied};
 pub use summary::InputSummary;
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};

@@ -47,11 +47,36 @@ impl Scratch {
         Ok(ScratchFile { file: tempfile::tempfile_in(&self.dir)?, scratch: self.clone(), leases: Vec::new() })
     }
 
+    /// Makes an empty file that may grow to `bytes`. All of them count against the quota from the start.
+    pub fn reserved_file(&self, bytes: u64) -> io::Result<ReservedFile> {
+        let leases = vec![(self.lease)(bytes)?];
+        Ok(ReservedFile(ScratchFile { leases, ..self.file()? }))
+    }
+
     /// Begins a piece that may be larger than memory. Its file has a name, so the host must clear the folder after a crash.
     pub fn piece(&self) -> io::Result<ScratchPiece> {
         let (file, path) = tempfile::NamedTempFile::new_in(&self.dir)?.into_parts();
         let file = ScratchFile { file, scratch: self.clone(), leases: Vec::new() };
         Ok(ScratchPiece { file: BufWriter::with_capacity(PIECE_BLOCK_BYTES, file), path })
+    }
+}
+
+/// A [`ScratchFile`] whose room was leased beforehand, so that writing a place again costs no more.
+pub struct ReservedFile(ScratchFile);
+
+impl ReservedFile {
+    /// Fills `buffer` from `offset`.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.seek(SeekFrom::Start(offset))?;
+        self.0.read_exact(buffer)
+    }
+
+    /// Writes all of `bytes` at `offset`.
+    pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // Other programs may have filled the disk since. The least lease lets the host keep the free space that it has promised to leave.
+        (self.0.scratch.lease)(1)?;
+        self.0.seek(SeekFrom::Start(offset))?;
+        self.0.file.write_all(bytes)
     }
 }
 

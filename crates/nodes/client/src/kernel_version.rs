@@ -17,6 +17,9 @@ impl Client {
         program: &mut ProgramRef,
         datasets: &[DatasetContents],
     ) -> Result<(), Error> {
+        if program.scratch_bytes().iter().any(|&bytes| bytes > 0) {
+            return self.require_release_9("give tasks scratch files").await;
+        }
         if program.name != NAME {
             return Ok(());
         }

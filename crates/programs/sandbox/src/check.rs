@@ -45,6 +45,8 @@ pub struct StageReport {
     pub fuel_seconds: Share,
     /// The most memory that one of its tasks used.
     pub memory_mib: Share,
+    /// The most room that one of its tasks had in scratch files.
+    pub scratch_mib: Share,
     /// The time that notaries would spend in its seal, summed likewise.
     pub seal_seconds: f64,
     /// How many mutated outputs the seal refused.
@@ -146,6 +148,7 @@ pub fn check(
         reports.push(StageReport {
             fuel_seconds: Share { used: in_seconds(peak.fuel), limit: in_seconds(kernel.fuel) },
             memory_mib: Share { used: in_mib(peak.memory_bytes), limit: in_mib(kernel.memory_bytes) },
+            scratch_mib: Share { used: in_mib(peak.scratch_bytes), limit: in_mib(kernel.scratch_bytes) },
             stage: stage.name.clone(),
             sealed: matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal),
             kernel_seconds: times.iter().sum::<Duration>().as_secs_f64(),

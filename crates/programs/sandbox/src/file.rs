@@ -130,6 +130,8 @@ struct StageEntry {
     fuel: Option<u64>,
     memory_mib: Option<u32>,
     output_mib: Option<u32>,
+    #[serde(default)]
+    scratch_mib: u32,
     /// Files that every task of the stage can read.
     #[serde(default)]
     side_inputs: Vec<PathBuf>,
@@ -412,6 +414,7 @@ impl PipelineParser<'_> {
             params: entry.params.as_deref().unwrap_or(params).into(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
+            scratch_bytes: u64::from(entry.scratch_mib) << 20,
             sides: sides.collect::<Result<_, _>>()?,
             seal: entry.seal.map(|kind| SealCode {
                 kind,

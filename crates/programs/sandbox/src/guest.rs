@@ -43,6 +43,8 @@ pub struct FinishedRun {
     pub inputs: Inputs,
     pub fuel_left: u64,
     pub memory_bytes: u64,
+    /// The most that its scratch files took at once.
+    pub scratch_bytes: u64,
     /// A seal's. A kernel has none.
     pub tallies: Vec<assay_program::Tally>,
 }
@@ -93,12 +95,13 @@ impl Guest<'_> {
         }
         let fuel_left = store.get_fuel().map_err(local)?;
         let memory_bytes = store.data().memory.map_or(0, |memory| memory.data_size(&store) as u64);
-        let HostState { inputs, role, .. } = store.into_data();
+        let HostState { inputs, role, process, .. } = store.into_data();
+        let scratch_bytes = process.scratch.map_or(0, |files| files.peak_bytes());
         let tallies = match role {
             GuestRole::Kernel(mut outputs) => outputs.flush().map(|()| Vec::new())?,
             GuestRole::Seal(accounts) => accounts.finish(),
         };
-        Ok(FinishedRun { inputs, fuel_left, memory_bytes, tallies })
+        Ok(FinishedRun { inputs, fuel_left, memory_bytes, scratch_bytes, tallies })
     }
 
     /// Decides whether an error is the module's fault or this machine's.

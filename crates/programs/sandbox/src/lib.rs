@@ -7,6 +7,7 @@
 //! |---|---|
 //! | threads, and all else that the host has | `admit`: a module that could reach them is refused |
 //! | clocks, randomness, files, network | `wasi`: the first two are fixed, the files are the task's own, and there is no network |
+//! | file systems, and how full a disk is | `scratch`: names and sizes are kept by the sandbox, and a failing disk is a local fault |
 //! | floating-point arithmetic | `floats`: integer code carries it out |
 //! | how deep the native stack goes | `rewrite`: the module counts its own frames |
 //! | where a buffer ends, how long I/O takes | `abi`: reads are always whole, and priced by their arguments |
@@ -42,6 +43,7 @@ mod program;
 mod reference;
 mod rewrite;
 mod samples;
+mod scratch;
 mod seal;
 mod self_test;
 mod shares;
@@ -54,7 +56,7 @@ pub use address_space::address_limit;
 pub use check::{SealFlaw, Share, StageReport, check};
 pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};
-pub use params::{NAME, PART_BYTES_MAX, VERSION, side_paths};
+pub use params::{NAME, PART_BYTES_MAX, PLAIN_VERSION, VERSION, side_paths};
 pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
 pub use samples::sheet::{SampleSheet, Samples, beside as beside_sheet};

@@ -6,12 +6,14 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Budget, Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
-use crate::compiling_cost::cost_to_compile;
+use crate::{compiling_cost::cost_to_compile, scratch::SCRATCH_BYTES_MAX};
 
 /// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
+/// Release 0.8.0's. It lacks scratch files, so a job that has none keeps it, and runs on that release's workers too.
+pub const PLAIN_VERSION: u32 = 7;
 /// It is kept so that jobs of release 0.3.0 finish. It lets a program try to rewrite an output, and admits more modules.
 pub const LENIENT_VERSION: u32 = 6;
 
@@ -109,6 +111,13 @@ pub struct KernelParams {
     /// Whether output n is sample n's. It then must not print, since all of that would be the first sample's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub chooses_samples: bool,
+    /// The limit on a task's scratch files. With 0 it can make none. The scheduler reads this too, by [`ProgramRef::scratch_bytes`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub scratch_bytes: u64,
+}
+
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }
 
 /// How a WASI command is started.
@@ -185,7 +194,9 @@ impl SandboxParams {
     pub fn program(&self, attachments: Vec<PieceRef>) -> ProgramRef {
         let params = serde_json::to_string(self).expect("parameters always serialize");
         let seals = self.seals(&attachments);
-        ProgramRef { name: NAME.into(), version: VERSION, params, attachments, seals }
+        let has_scratch = self.kernels.iter().any(|kernel| kernel.scratch_bytes > 0);
+        let version = if has_scratch { VERSION } else { PLAIN_VERSION };
+        ProgramRef { name: NAME.into(), version, params, attachments, seals }
     }
 
     /// Reads a pipeline's parameters, and checks them against the rest of it. A client may have written anything.
@@ -333,6 +344,15 @@ impl KernelParams {
                  If an index does, split the index, or read it from a side input as it is needed",
                 most.memory_bytes >> 20
             ));
+        }
+        if self.scratch_bytes > SCRATCH_BYTES_MAX {
+            return Err(format!(
+                "scratch_mib is over {}; cut the stage into more tasks",
+                SCRATCH_BYTES_MAX >> 20
+            ));
+        }
+        if self.scratch_bytes > 0 && version < VERSION {
+            return Err(format!("has scratch files, which version {version} of the sandbox lacks"));
         }
         if self.sides.len() > SIDES_MAX {
             return Err(format!("has over {SIDES_MAX} side inputs"));

@@ -6,8 +6,9 @@
 //! | `/dev/stdin` | the task's inputs, one after another. It can be opened again, and read from anywhere |
 //! | `/out/N` | output number N, which can only be appended to. `/dev/stdout` is `/out/0` |
 //! | `/dev/stderr`, `/dev/null` | the log, and nothing |
+//! | any other | a [scratch file](crate::scratch), if the stage declares those. Otherwise no file can be made |
 //!
-//! No file can be made, so none can carry anything from one run to another.
+//! No file can carry anything from one run to another.
 
 mod rewrites;
 
@@ -17,6 +18,7 @@ use self::rewrites::Rewrites;
 use crate::{
     params::CommandLine,
     samples::SampleTable,
+    scratch::{NodeId, ScratchFiles},
     streams::{Inputs, Tail},
 };
 
@@ -31,6 +33,7 @@ pub struct Process {
     pub inputs: Inputs,
     pub rewrites: Rewrites,
     pub may_print: bool,
+    pub scratch: Option<ScratchFiles>,
     command: Option<Arc<CommandLine>>,
     descriptors: Vec<Option<Descriptor>>,
 }
@@ -46,11 +49,22 @@ pub struct Descriptor {
     pub appends: bool,
     /// Whether its output has been removed since it was opened.
     pub is_removed: bool,
+    /// What a scratch file was opened for.
+    pub may_read: bool,
+    pub may_write: bool,
 }
 
 impl Descriptor {
     pub fn of(source: Source) -> Self {
-        Self { source, offset: 0, is_output_file: false, appends: false, is_removed: false }
+        Self {
+            source,
+            offset: 0,
+            is_output_file: false,
+            appends: false,
+            is_removed: false,
+            may_read: false,
+            may_write: false,
+        }
     }
 }
 
@@ -63,6 +77,8 @@ pub enum Source {
     Log,
     Null,
     Root,
+    /// A scratch file or folder.
+    Scratch(NodeId),
 }
 
 impl Process {
@@ -91,6 +107,7 @@ impl Process {
             inputs: Inputs::new("input", iter::once(inputs)),
             rewrites: Rewrites::default(),
             may_print: true,
+            scratch: None,
             command,
             descriptors: at_start.map(|source| Some(Descriptor::of(source))).into(),
         }
@@ -129,9 +146,31 @@ impl Process {
     }
 
     pub fn close(&mut self, fd: u64) -> Result<(), Errno> {
-        self.descriptor(fd)?;
+        let source = self.descriptor(fd)?.source;
         self.descriptors[fd as usize] = None;
+        self.release(source);
         Ok(())
+    }
+
+    /// Frees a scratch file that has neither a name nor a descriptor.
+    pub fn release(&mut self, source: Source) {
+        if let Source::Scratch(node) = source
+            && self.descriptors.iter().flatten().all(|open| open.source != source)
+        {
+            self.scratch_mut().release(node);
+        }
+    }
+
+    pub fn scratch_mut(&mut self) -> &mut ScratchFiles {
+        self.scratch.as_mut().expect("only a run with scratch files gets this far")
+    }
+
+    /// A scratch file has become an output. What is still written to it must go there too.
+    pub fn redirect(&mut self, node: NodeId, output: u32) {
+        for open in self.descriptors.iter_mut().flatten().filter(|open| open.source == Source::Scratch(node))
+        {
+            (open.source, open.is_output_file) = (Source::Output(output), true);
+        }
     }
 
     /// Removes an output that is empty.
@@ -144,7 +183,9 @@ impl Process {
 
     /// Moves an open file to the descriptor of another, as `freopen` does.
     pub fn renumber(&mut self, from: u64, to: u64) -> Result<(), Errno> {
-        *self.descriptor(to)? = *self.descriptor(from)?;
+        let moved = *self.descriptor(from)?;
+        let replaced = std::mem::replace(self.descriptor(to)?, moved);
+        self.release(replaced.source);
         if from == to { Ok(()) } else { self.close(from) }
     }
 }
@@ -159,6 +200,7 @@ impl Source {
             Self::Null => 4,
             Self::Side(side) => 1 << 32 | u64::from(side),
             Self::Output(output) => 2 << 32 | u64::from(output),
+            Self::Scratch(node) => (3 << 32) + node,
         }
     }
 }
@@ -190,10 +232,13 @@ pub enum Errno {
     BadDescriptor = 8,
     Exists = 20,
     Invalid = 28,
+    IsAFolder = 31,
     TooManyOpenFiles = 33,
     NameTooLong = 37,
     NoSuchFile = 44,
     NotSupported = 52,
+    NotAFolder = 54,
+    NotEmpty = 55,
     ReadOnly = 69,
     CannotSeek = 70,
 }

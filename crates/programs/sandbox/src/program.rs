@@ -23,9 +23,10 @@ use crate::{
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
-    params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, START, SandboxParams, VERSION},
+    params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, PLAIN_VERSION, START, SandboxParams, VERSION},
     process::Process,
     samples::{LABEL_BYTES, SampleTable},
+    scratch::ScratchFiles,
     shares::cut_share,
     streams::{Inputs, Outputs, Tail, total_bytes},
 };
@@ -46,6 +47,7 @@ pub struct Sandbox {
 pub(crate) struct Usage {
     pub fuel: u64,
     pub memory_bytes: u64,
+    pub scratch_bytes: u64,
 }
 
 impl Sandbox {
@@ -90,7 +92,7 @@ impl Sandbox {
 
 impl Catalog for Sandbox {
     fn programs(&self) -> Vec<(&'static str, u32)> {
-        vec![(NAME, LENIENT_VERSION), (NAME, VERSION)]
+        vec![(NAME, LENIENT_VERSION), (NAME, PLAIN_VERSION), (NAME, VERSION)]
     }
 
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
@@ -127,7 +129,7 @@ pub struct LoadedPipeline {
 
 fn params_of(pipeline: &Pipeline) -> Result<SandboxParams, Fault> {
     let program = &pipeline.program;
-    if program.name != NAME || ![LENIENT_VERSION, VERSION].contains(&program.version) {
+    if program.name != NAME || ![LENIENT_VERSION, PLAIN_VERSION, VERSION].contains(&program.version) {
         let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
         return Err(io::Error::other(cause).into());
     }
@@ -184,7 +186,12 @@ impl LoadedPipeline {
         let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
         let (module, arguments) = (&*self.compile(entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        let host = self.host(entry, (task, arguments), inputs, role, workspace.memory_bytes)?;
+        let mut host = self.host(entry, (task, arguments), inputs, role, workspace.memory_bytes)?;
+        if kernel.scratch_bytes > 0 {
+            let side_paths = kernel.command.as_ref().map_or(&[][..], |command| &command.side_paths);
+            host.process.scratch =
+                Some(ScratchFiles::new(&workspace.scratch, kernel.scratch_bytes, side_paths)?);
+        }
         let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
             Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
                 "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
@@ -197,9 +204,10 @@ impl LoadedPipeline {
         )));
         if self.is_on_authors_machine() {
             let mut peaks = self.sandbox.peaks.lock().unwrap();
-            let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();
+            let Usage { fuel, memory_bytes, scratch_bytes } = peaks.entry(task.stage).or_default();
             *fuel = (kernel.fuel - finished.fuel_left).max(*fuel);
             *memory_bytes = finished.memory_bytes.max(*memory_bytes);
+            *scratch_bytes = finished.scratch_bytes.max(*scratch_bytes);
         }
         Ok(())
     }

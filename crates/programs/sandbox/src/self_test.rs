@@ -26,6 +26,7 @@ pub fn self_test_job() -> SelfTestJob {
     let module = Piece::from_bytes(MODULE.to_vec());
     let kernel = |fuel| KernelParams {
         chooses_samples: false,
+        scratch_bytes: 0,
         module: 0,
         function: "mix".into(),
         command: None,

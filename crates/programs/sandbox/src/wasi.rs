@@ -2,12 +2,15 @@
 //!
 //! The standard input is the task's inputs, one after another. The standard output is its first output, and the standard
 //! error is its log. The clock stands at zero, and random bytes follow from the task's index. There is no network, and
-//! [`files`] has the only files. Any other call answers "not supported", as a system that lacks it would.
+//! [`process`](crate::process) lists the only files. Any other call answers "not supported", as a system that lacks it would.
 //!
 //! The layouts and numbers are those of `wasi_snapshot_preview1`. Calls are priced as those of [`abi`] are.
 
+mod scratch_calls;
+
 use std::array;
 
+use assay_program::Fault;
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Linker, Module, Trap, Val};
 
@@ -92,6 +95,12 @@ impl From<Errno> for Failure {
     }
 }
 
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        Self::End(fault.into())
+    }
+}
+
 impl From<wasmtime::Error> for Failure {
     fn from(error: wasmtime::Error) -> Self {
         Self::End(error)
@@ -114,9 +123,10 @@ pub fn link(linker: &mut Linker<HostState>, module: &Module) -> wasmtime::Result
         let function = move |mut caller: Caller<HostState>, params: &[Val], results: &mut [Val]| {
             abi::enter(&mut caller, 0)?;
             let arguments = array::from_fn(|at| params.get(at).map_or(0, unsigned));
-            let outcome = match call {
-                Some(call) => call(&mut caller, arguments),
-                None => change_output(&mut caller, &name, arguments).unwrap_or_else(|| {
+            let outcome = match (scratch_calls::call(&mut caller, &name, arguments), call) {
+                (Some(outcome), _) => outcome,
+                (None, Some(call)) => call(&mut caller, arguments),
+                (None, None) => change_output(&mut caller, &name, arguments).unwrap_or_else(|| {
                     caller.data_mut().log.add(complaint.clone());
                     Err(Errno::NotSupported.into())
                 }),
@@ -202,7 +212,9 @@ fn read_at(
         Source::Inputs => (|host| &mut host.process.inputs, 0),
         Source::Side(side) => (|host| &mut host.sides, side),
         Source::Null => return Ok(0),
-        Source::Output(_) | Source::Log | Source::Root => return Err(Errno::BadDescriptor.into()),
+        Source::Output(_) | Source::Log | Source::Root | Source::Scratch(_) => {
+            return Err(Errno::BadDescriptor.into());
+        }
     };
     each_vector(caller, vectors, |caller, done, at, bytes| {
         Ok(abi::read_from(caller, streams, (index, offset.saturating_add(done)), at, bytes)?)
@@ -210,7 +222,7 @@ fn read_at(
 }
 
 fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset, is_output_file, appends, is_removed } =
+    let Descriptor { source, offset, is_output_file, appends, is_removed, .. } =
         *caller.data_mut().process.descriptor(fd)?;
     let offset = written(caller.data(), source).filter(|_| is_output_file && appends).unwrap_or(offset);
     if let (Source::Output(output), true) = (source, is_output_file) {
@@ -236,7 +248,9 @@ fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, .
                 host.log.write(span(memory, at.into(), bytes.into())?);
             }
             Source::Null => {}
-            Source::Inputs | Source::Side(_) | Source::Root => return Err(Errno::BadDescriptor.into()),
+            Source::Inputs | Source::Side(_) | Source::Root | Source::Scratch(_) => {
+                return Err(Errno::BadDescriptor.into());
+            }
         }
         Ok(bytes)
     })?;
@@ -336,6 +350,7 @@ fn length(host: &HostState, source: Source) -> Option<u64> {
     match source {
         Source::Inputs => host.process.inputs.bytes(0).ok(),
         Source::Side(side) => host.sides.bytes(side).ok(),
+        Source::Scratch(node) => Some(host.process.scratch.as_ref()?.bytes(node)),
         _ => None,
     }
 }
@@ -353,6 +368,11 @@ fn is_pipe(host: &HostState, source: Source, is_output_file: bool) -> bool {
 fn file_type(host: &HostState, source: Source, is_output_file: bool) -> u8 {
     match source {
         Source::Root => DIRECTORY,
+        Source::Scratch(node)
+            if host.process.scratch.as_ref().is_some_and(|it| it.kind(node).is_folder()) =>
+        {
+            DIRECTORY
+        }
         _ if is_pipe(host, source, is_output_file) => UNKNOWN_TYPE,
         _ => REGULAR_FILE,
     }
@@ -362,7 +382,8 @@ fn file_type(host: &HostState, source: Source, is_output_file: bool) -> u8 {
 fn fd_fdstat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
     const ALL_RIGHTS: u64 = (1 << 30) - 1;
     let Descriptor { source, is_output_file, appends, .. } = *caller.data_mut().process.descriptor(fd)?;
-    let flags = if is_output_file && appends { FLAG_APPEND } else { 0 };
+    let flags =
+        if appends && (is_output_file || matches!(source, Source::Scratch(_))) { FLAG_APPEND } else { 0 };
     let type_and_flags = u64::from(file_type(caller.data(), source, is_output_file)) | flags << 16;
     put(caller, at, [type_and_flags, ALL_RIGHTS, ALL_RIGHTS].map(u64::to_le_bytes).as_flattened())
 }

@@ -167,6 +167,7 @@ pub(super) fn gave_up(
     };
     let is_outage = error.kind == FailureKind::Unavailable;
     let were_others_in_the_way = retry::are_others_in_the_way(state, &state.attempts[&id]);
+    let is_scratch_too_large = retry::is_scratch_too_large(state, &state.attempts[&id], error.kind);
     let lacked_room = state.attempts[&id].lacks_room
         || matches!(error.kind, FailureKind::DiskFull | FailureKind::OutputTooLarge);
     // The alarm may be false, so a helper's full disk evicts nothing yet.
@@ -219,15 +220,16 @@ pub(super) fn gave_up(
         {
             let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
             state.propose_once(ProposalId::Grow(job.id), grow);
-        } else if !(lacked_room && (were_others_in_the_way || can_do_without_room))
-            && state
-                .fleet
-                .get(runner)
-                .is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind))
+        } else if is_scratch_too_large
+            || !(lacked_room && (were_others_in_the_way || can_do_without_room))
+                && state
+                    .fleet
+                    .get(runner)
+                    .is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind))
         {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {
-                let reason = why_too_large(job, task, &error);
+                let reason = why_too_large(job, task, &error, is_scratch_too_large);
                 state.propose_once(
                     ProposalId::Fail(job.id),
                     Command::Fail { job: job.id, reason, at: state.date() },
@@ -257,9 +259,13 @@ pub(super) fn gave_up(
     }
 }
 
-fn why_too_large(job: &Job, task: TaskId, error: &AttemptError) -> String {
+fn why_too_large(job: &Job, task: TaskId, error: &AttemptError, is_scratch: bool) -> String {
     let (index, stage) = (task.index, &job.pipeline.stage(task.stage).name);
     match error.kind {
+        _ if is_scratch => format!(
+            "the scratch files of stage \"{stage}\" fit on no notary's disk: {error}. \
+             Lower scratch_mib, or ask the operator for more room"
+        ),
         FailureKind::ModuleTooLarge => {
             format!("no notary can compile a module of stage \"{stage}\": {error}")
         }

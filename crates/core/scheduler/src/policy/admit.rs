@@ -32,7 +32,8 @@ fn can_any_worker_run(state: &State, job: &Job) -> bool {
     let first = job.pipeline.input_stage();
     let is_input_read = job.is_every_task(first, job.counts(first).committed);
     // A kernel that sorts on disk has its input there twice.
-    let fits = estimate::input_bytes(state, job, first) <= state.disks.largest_bytes / 2;
+    let left_bytes = state.disks.largest_bytes.checked_sub(state.stage(job.id, first).declared_scratch_bytes);
+    let fits = left_bytes.is_some_and(|left| estimate::input_bytes(state, job, first) <= left / 2);
     state.fleet.ranked(job.id, SlotPool::Narrow).len() > 0 && (is_input_read || fits)
 }
 

@@ -161,7 +161,10 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
     let has_scratch = job.feeds_a_shuffle(task.stage)
         && state.stage(job.id, task.stage).output_bytes.get().is_some()
         && (state.disks.workers == 0 || read + written + scratch <= state.disks.median_bytes);
-    let disk = read + written + if has_scratch { scratch } else { 0 };
+    let disk = read
+        + written
+        + if has_scratch { scratch } else { 0 }
+        + state.stage(job.id, task.stage).declared_scratch_bytes;
     match kind {
         AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
         AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },

@@ -114,6 +114,14 @@ pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failur
             || failure == FailureKind::DiskFull && cannot_take_in)
 }
 
+/// Whether a notary has failed to run a user's task because its scratch files would not fit even on an empty disk.
+pub(crate) fn is_scratch_too_large(state: &State, attempt: &AttemptState, failure: FailureKind) -> bool {
+    let bytes = state.stage(attempt.job, attempt.task.stage).declared_scratch_bytes;
+    failure == FailureKind::DiskFull
+        && attempt.kind.runs_kernel()
+        && state.fleet.get(attempt.runner).is_some_and(|it| it.is_notary() && bytes > it.disk_bytes)
+}
+
 /// The size of a confirmed output that is to be stored, and has no grant yet. A notary that has no room even to fetch it
 /// cannot ask for one.
 pub(crate) fn ungranted_bytes(job: &Job, task: TaskId, kind: AttemptKind) -> Option<u64> {

@@ -116,6 +116,13 @@ impl Fixture {
         Self::new(pipeline(width, [ProofMethod::FullAudit(2); 3]))
     }
 
+    /// Its mappers declare scratch files of this size.
+    fn with_scratch(bytes: u64) -> Self {
+        let mut pipeline = pipeline(1, [ProofMethod::FullAudit(2); 3]);
+        pipeline.program.params = format!(r#"{{"kernels": [{{"scratch_bytes": {bytes}}}, {{}}, {{}}]}}"#);
+        Self::new(pipeline)
+    }
+
     fn new(pipeline: Pipeline) -> Self {
         Self::unpacking(pipeline, PART_BYTES)
     }

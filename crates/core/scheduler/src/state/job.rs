@@ -106,6 +106,8 @@ impl Queued {
 #[derive(Default)]
 pub(crate) struct StageState {
     pub tasks: Vec<TaskState>,
+    /// The disk that each run of a user's kernel sets aside for its scratch files.
+    pub declared_scratch_bytes: u64,
     /// How many of its tasks are `available`, and how many `wants_inputs`.
     pub available: u32,
     pub wanting: u32,
@@ -274,7 +276,10 @@ impl StageState {
 
 impl JobState {
     pub fn new(job: &Job, now: Duration) -> Self {
-        let stage = |tasks: u32| StageState {
+        let mut scratch_bytes = job.pipeline.program.scratch_bytes().into_iter();
+        let mut stage = |tasks: u32| StageState {
+            // Bounded, so that the costs of a worker's attempts can be added up.
+            declared_scratch_bytes: scratch_bytes.next().unwrap_or(0).min(u64::MAX >> 24),
             tasks: vec![TaskState::default(); tasks as usize],
             demand: Demand::new(tasks),
             ..StageState::default()

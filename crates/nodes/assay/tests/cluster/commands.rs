@@ -87,3 +87,53 @@ fn a_heavy_job_needs_the_operators_leave_and_waits_for_a_volunteer_who_offers_en
     assert_eq!((status.progress.runs, status.progress.notary_runs), (1, 0), "{status:?}");
     assert_eq!(fs::read(fetch(&cluster, job).join("out")).unwrap(), [7]);
 }
+
+#[test]
+fn scratch_files_go_to_a_pc_with_the_room_and_a_kill_leaves_none_behind() {
+    let (cluster, dir) = (cluster("--workers 0 --audit-rate 0"), tempfile::tempdir().unwrap());
+    // It writes 40 MB and reads them back, as often as `{rounds}` says.
+    let source = r#"#include <stdio.h>
+        #include <stdlib.h>
+        int main(int argc, char **argv) {
+            FILE *file = tmpfile();
+            unsigned sum;
+            for (int rounds = atoi(argv[1]); rounds--;) {
+                rewind(file), sum = 0;
+                for (int n = 0; n < 10000000; n++) putw(n, file);
+                rewind(file);
+                for (int n = 0; n < 10000000; n++) sum += getw(file);
+            }
+            putw(sum, stdout);
+        }"#;
+    let seal = r#"#include "assay.h"
+        CHECK(sum) { uint32_t sum = 0; assay_read(OUTPUT(0), &sum, 4); if (sum != (uint32_t)49999995000000) REJECT("wrong"); }"#;
+    fs::write(dir.path().join("sum.c"), source).unwrap();
+    fs::write(dir.path().join("seal.c"), seal).unwrap();
+    Command::new(BUILD).arg(dir.path().join("seal.c")).succeed().unwrap();
+    let cc = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc");
+    Command::new(cc).args(["sum.c", "-o", "sum.wasm"]).current_dir(&dir).succeed().unwrap();
+    let submit = |rounds: u32| {
+        let stage = format!("name = 'sum', command = ['sum.wasm', '{rounds}'], tasks = 1, files = ['out']");
+        let keys = "seal = 'check', seal_module = 'seal.wasm', scratch_mib = 1500, fuel = 2_000_000_000_000";
+        fs::write(dir.path().join("sum.toml"), format!("stage = [{{ {stage}, {keys} }}]")).unwrap();
+        let mut submit = cluster.command("job submit --pipeline sum.toml".split(' '));
+        submit.current_dir(&dir).succeed().unwrap().trim().parse().unwrap()
+    };
+    let small = Pc::join(&cluster, "ann", "worker run --disk 1GB");
+    let mut large = Pc::join(&cluster, "bob", "worker run --disk 2GB");
+    await_cores(&cluster, 2);
+
+    let job = submit(1);
+    let status = cluster.wait(job).unwrap();
+    assert_eq!(status.progress.notary_runs, 0, "{status:?}");
+    assert_eq!(
+        fs::read(fetch(&cluster, job).join("out")).unwrap(),
+        (49_999_995_000_000u64 as u32).to_le_bytes()
+    );
+    assert!(!small.log().contains("disk limit"), "{}", small.log());
+
+    submit(1000);
+    large.await_status(|status| status["disk_bytes"].as_u64() >= Some(1500 << 20));
+    large.process.kill();
+    assert_eq!(fs::read_dir(large.dir.join("scratch")).unwrap().count(), 0);
+}

@@ -125,6 +125,7 @@ fn warn_of_short_parts(report: &StageReport) {
 
 fn table(stages: &[StageReport]) -> String {
     let tried = stages.iter().position(|stage| stage.flaw.is_some()).map_or(stages.len(), |last| last + 1);
+    let has_scratch = stages.iter().any(|stage| stage.scratch_mib.limit > 0.0);
     let row = |stage: &StageReport| {
         let StageReport { stage: name, kernel_seconds, fuel_seconds: fuel, memory_mib: memory, .. } = stage;
         let seal = match (stage.sealed, &stage.flaw) {
@@ -137,8 +138,12 @@ fn table(stages: &[StageReport]) -> String {
                 stage.seal_seconds, stage.mutations_refused, stage.cheats_refused
             ),
         };
+        let scratch = match &stage.scratch_mib {
+            _ if !has_scratch => String::new(),
+            scratch => format!("\t{:.0} of {} MiB", scratch.used.ceil(), scratch.limit),
+        };
         let limits = format!(
-            "{:.2} of {} s\t{:.0} of {} MiB",
+            "{:.2} of {} s\t{:.0} of {} MiB{scratch}",
             fuel.used,
             fuel.limit,
             memory.used.ceil(),
@@ -147,7 +152,8 @@ fn table(stages: &[StageReport]) -> String {
         format!("\n{name}\t{limits}\t{kernel_seconds:.2} s\t{seal}")
     };
     let rows: String = stages[..tried].iter().map(row).collect();
-    format!("STAGE\tFUEL OF A TASK\tMEMORY\tKERNEL\tSEAL\tLIES REFUSED{rows}")
+    let scratch = if has_scratch { "\tSCRATCH" } else { "" };
+    format!("STAGE\tFUEL OF A TASK\tMEMORY{scratch}\tKERNEL\tSEAL\tLIES REFUSED{rows}")
 }
 
 /// Modules' logs go to stderr, and seals say why they refuse.

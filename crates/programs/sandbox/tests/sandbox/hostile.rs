@@ -135,7 +135,7 @@ fn runners_reject_what_the_client_would_have_refused() {
 #[test]
 fn another_version_is_this_machines_problem() {
     let mut user = bypass_client(module("", ""));
-    user.draft.program.version += 1;
+    user.draft.program.version = assay_sandbox::VERSION + 1;
     assert!(matches!(Sandbox::default().load(&user.draft, &user.attachments), Err(Fault::Local(_))));
 }
 

@@ -11,6 +11,7 @@ mod reference;
 mod refusals;
 mod rust_sdk;
 mod samples;
+mod scratch;
 mod seals;
 mod sheets;
 
@@ -70,7 +71,7 @@ fn run_in(memory_bytes: usize, mut user: UserPipeline, inputs: &[&[u8]]) -> Resu
         TaskId::new(0, 0),
         &inputs,
         &mut output,
-        &Workspace { memory_bytes, scratch: Scratch::unlimited(PathBuf::new()) },
+        &Workspace { memory_bytes, scratch: Scratch::unlimited(std::env::temp_dir()) },
     )?;
     Ok(output.remove(0))
 }
@@ -126,7 +127,7 @@ fn fuel_is_counted_to_the_unit_as_this_version_always_has() {
         (call $write (i32.const 0) (i32.const 0) (i32.const 1))";
     let with = |fuel: u64| run(&format!("fuel = {fuel}"), &module(body, ""), &[&[1; 15], &[2; 100]]);
     const ENOUGH: u64 = 807_653;
-    assert_eq!(assay_sandbox::VERSION, 7);
+    assert_eq!(assay_sandbox::PLAIN_VERSION, 7);
     assert_eq!(with(ENOUGH).unwrap(), [2]);
     assert_rejected(with(ENOUGH - 1), "fuel");
 }

@@ -92,6 +92,15 @@ fn an_output_is_handed_over_to_a_worker_that_has_room_for_it() {
 }
 
 #[test]
+fn a_task_goes_to_the_worker_that_has_room_for_its_scratch_files() {
+    for roomy in 0..8 {
+        let mut fixture = Fixture::with_scratch(DISK_BYTES);
+        fixture.change(roomy, |worker| worker.disk_bytes *= 2);
+        assert_eq!(place(&mut fixture, AttemptKind::Produce), Placement::Assign(node(roomy)));
+    }
+}
+
+#[test]
 fn a_disk_that_seems_too_small_is_tried_only_if_the_stage_would_otherwise_stand_still() {
     let mut fixture = two_workers();
     [0, 1].into_iter().for_each(|it| fixture.change(it, |worker| worker.disk_bytes = MB + u64::from(it)));

@@ -224,3 +224,22 @@ fn a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary() {
     });
     assert_eq!(runs, [Some(13); 2], "failed seals until a notary runs the reducer");
 }
+
+#[test]
+fn a_job_fails_if_a_notary_must_run_a_task_whose_scratch_files_fit_on_no_notarys_disk() {
+    let has_failed = [DISK_BYTES, DISK_BYTES + 1].map(|scratch_bytes| {
+        let mut fixture = Fixture::with_scratch(scratch_bytes);
+        attempts::assign(&mut fixture.state, &fixture.job, MAPPER, AttemptKind::Adjudicate, node(NOTARY));
+        let Some(Effect::Assign { assignment, .. }) = fixture.state.effects.pop() else { panic!() };
+        let report =
+            Report::GaveUp { attempt: assignment.attempt, error: FailureKind::DiskFull.because("full") };
+        let event = SchedulerEvent::Report { runner: node(NOTARY), report };
+        events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+        fixture
+            .state
+            .effects
+            .iter()
+            .any(|it| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. }))
+    });
+    assert_eq!(has_failed, [false, true]);
+}
