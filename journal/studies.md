@@ -78,4 +78,12 @@ Each sample is 20,000 bases, so that only the overhead shows. Python runs the sa
 - **A job could read 1,024 datasets,** so 3,000 samples could not be pooled. From format 8 it is 16,384.
 - **What is left** is the grid's own cost for a job, about 24 ms on these cores.
 
-**A wrong guess:** that a sample's name need only pass over the jobs that its study has replaced. A command that was overtaken leaves a job of the same name that never entered the study, and so does release 0.8.0.
+## Wrong guesses
+
+An independent check found the first three, each as a count that was signed and not what its user meant.
+
+- **That a sample whose newest version is gone could build on the one before.** That brought back reads which had been replaced, and lost a lane. Now it has only what the sheet lists, and the client says so.
+- **That a sample which is being counted again need not be searched for repeats.** It keeps its dataset, so a sheet that corrected two swapped files gave both samples both.
+- **That a name and a size identify a file** that has no checksum. Two runs' files can share both.
+- **That a sample's name need only pass over the jobs that its study has replaced.** A command that was overtaken leaves a job of the same name that never entered the study, and so does release 0.8.0.
+  Such a job is still not deleted with the study, and its dataset keeps those that it includes.

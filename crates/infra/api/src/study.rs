@@ -247,7 +247,7 @@ pub struct SampleStatus {
     /// The dataset that has all the reads of `files`, if they are kept.
     #[schema(value_type = Option<String>)]
     pub dataset: Option<DatasetName>,
-    /// On request: the files of its latest version of which the grid still has the result or the input.
+    /// On request: its files, if the grid still has its result or its input.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
     pub files: Vec<InputSummary>,
@@ -301,7 +301,7 @@ pub struct StudyAmendment {
 pub struct NewSample {
     /// Its name.
     pub name: String,
-    /// These are added to the fields that it has.
+    /// These are added to the fields that it has. An empty one is removed.
     pub fields: BTreeMap<String, String>,
     /// Its job from now on.
     #[schema(value_type = Option<String>)]

@@ -21,7 +21,7 @@ const FIELD_BYTES: usize = 16;
 pub struct Amendment {
     /// See [`Study::params`]. The proposer has checked that each job has these.
     pub params: String,
-    /// Each with its name, and the fields that are added to those it has.
+    /// Each with its name, and the fields that are added to those it has. An empty one is removed.
     pub samples: Vec<(String, BTreeMap<String, String>, SampleChange)>,
 }
 
@@ -128,7 +128,9 @@ impl Ledger {
         if !is_listed {
             record.fields = Arc::default();
         }
-        Arc::make_mut(&mut record.fields).extend(fields);
+        let merged = Arc::make_mut(&mut record.fields);
+        merged.extend(fields);
+        merged.retain(|_, field| !field.is_empty());
         match change {
             SampleChange::Job { job, replaces } => {
                 let found =

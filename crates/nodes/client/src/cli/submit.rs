@@ -199,10 +199,12 @@ impl Submit {
             interruptible(Box::pin(client.submit_among(&request, read, *catalog, &bar)), &resume).await;
         bar.finish_and_clear();
         let (id, is_earlier) = submitted.map_err(|error| match error.downcast_ref() {
-            Some(UnfinishedUpload { id, .. }) => anyhow!(
-                "{error}\nThe parts that were saved are kept. {resume}\n\
-                 If the input has changed, it is another job: leave that key out.\nTo give them up: assay job delete {id}"
-            ),
+            Some(UnfinishedUpload { id, .. }) => {
+                let has_own_key = self.sheet.samples.is_none() || self.pipeline.pipeline.is_some();
+                let if_changed =
+                    if has_own_key { "If the input has changed, it is another job: leave that key out.\n" } else { "" };
+                anyhow!("{error}\nThe parts that were saved are kept. {resume}\n{if_changed}To give them up: assay job delete {id}")
+            }
             None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
             None => error,
         })?;

@@ -80,8 +80,13 @@ pub async fn open(
 ) -> JsonReply<Acknowledged> {
     let NewStudy { name, params } = new;
     check_name("a study's name", &name, Submission::NAME_BYTES_MAX)?;
-    if JobId::parse_whole(&name).is_some() || name.trim_matches('.').is_empty() {
-        return Err(invalid("a study's name must not be only dots, or look like an id; add a word"));
+    if JobId::parse_whole(&name).is_some()
+        || name.trim_matches('.').is_empty()
+        || split_version(&name).is_some()
+    {
+        return Err(invalid(
+            "a study's name must not be only dots, look like an id, or end in @ and a number",
+        ));
     }
     let (id, owner, params) = (JobId(rand::random()), submitter.name.clone(), checked_params(&params)?);
     match order(&shared, &submitter, StudyAction::Open { id, owner, name, params, at: unix_time() }).await? {
@@ -245,16 +250,14 @@ pub(super) fn summary(ledger: &Ledger, study: &Study, version: u32) -> StudySumm
 }
 
 pub(super) fn status(ledger: &Ledger, study: &Study, version: u32, with_files: bool) -> StudyStatus {
-    let samples =
-        study.histories_in(version).map(|(name, records)| sample(ledger, name, records, with_files));
+    let samples = study.samples_in(version).map(|(name, record)| sample(ledger, name, record, with_files));
     let kept = study.jobs().rev().filter_map(|job| ledger.kept_input(ledger.closed_input(job)?.name).ok());
     let mut datasets = Vec::from_iter(kept.map(|kept| kept.input.name));
     datasets.dedup();
     StudyStatus { summary: summary(ledger, study, version), samples: samples.collect(), datasets }
 }
 
-fn sample(ledger: &Ledger, name: &str, records: &[SampleRecord], with_files: bool) -> SampleStatus {
-    let record = records.last().expect("a sample that is listed has a record");
+fn sample(ledger: &Ledger, name: &str, record: &SampleRecord, with_files: bool) -> SampleStatus {
     let (state, root, reason) = match &record.state {
         SampleState::Counting => (assay_api::SampleState::Counting, None, None),
         SampleState::Counted(root) => (assay_api::SampleState::Counted, Some(*root), None),
@@ -267,10 +270,9 @@ fn sample(ledger: &Ledger, name: &str, records: &[SampleRecord], with_files: boo
             (assay_api::SampleState::Lacking, None, Some(reason))
         }
     };
-    // If a further lane's job has failed, the next lane is added to the version before it.
-    let since_removal = records.iter().rev().take_while(|record| record.state != SampleState::Removed);
-    let mut jobs = since_removal.filter_map(|record| ledger.job(record.job?));
-    let latest = jobs.find_map(|job| match job.dataset.and_then(|name| ledger.kept_input(name).ok()) {
+    // An earlier version is no stand-in: it may lack a lane, or have one that was replaced.
+    let job = record.job.and_then(|id| ledger.job(id));
+    let latest = job.and_then(|job| match job.dataset.and_then(|name| ledger.kept_input(name).ok()) {
         Some(kept) => {
             let inputs = ledger.included(&kept.input.includes).chain([kept.input]);
             let files = inputs.filter(|_| with_files).flat_map(|input| input.files.iter());

@@ -188,6 +188,11 @@ impl SampleSheet {
             .collect()
     }
 
+    /// Whether it has this further column, even if its fields are empty.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column == name)
+    }
+
     /// The checksums that the sheet gives for these of its files.
     pub fn checksums_of(&self, files: &[PathBuf]) -> BTreeMap<PathBuf, StatedChecksum> {
         files.iter().filter_map(|file| Some((file.clone(), self.checksums.get(file)?.clone()))).collect()

@@ -3,10 +3,10 @@
 //! A sheet adds. The files that the sample has need not be listed again, nor exist any more, and no read of theirs is dropped unless
 //! the sheet has a changed file in its place (`journal/studies.md`).
 
-use std::path::PathBuf;
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::bail;
-use assay_api::{SampleState, SampleStatus};
+use assay_api::{SampleState, SampleStatus, notary::RemoteFile};
 use assay_program::{InputSummary, shown_name, without_folders};
 
 use super::Session;
@@ -54,15 +54,16 @@ pub(super) async fn next_step(
 ) -> anyhow::Result<Step> {
     let mut listed = Vec::new();
     for file in files {
-        let is_remote = is_url(file) || is_result(file);
-        // A pattern or a result's folder may stand for more files than it did.
-        if is_remote && !sample.files.iter().any(|it| it.name == shown_name(&file.to_string_lossy())) {
-            let mut given = GivenInput::of_files(std::slice::from_ref(file))?;
-            given.inspect(session.grid, None).await?;
-            let urls = Vec::from_iter(given.names.iter().map(|name| name.display().to_string()));
-            listed.extend(session.client.measure(&urls).await?.files.into_iter().map(|it| it.url.into()));
-        } else {
-            listed.push(file.clone());
+        if !(is_url(file) || is_result(file)) {
+            listed.push((file.clone(), None));
+            continue;
+        }
+        match measure(session, file).await {
+            Ok(found) => listed.extend(found.into_iter().map(|it| (it.url.into(), it.bytes))),
+            Err(_) if sample.files.iter().any(|it| it.name == shown_name(&file.to_string_lossy())) => {
+                listed.push((file.clone(), None))
+            }
+            Err(error) => return Err(error),
         }
     }
     let earlier = sample.files.clone();
@@ -78,13 +79,28 @@ pub(super) async fn next_step(
     Ok(step)
 }
 
-/// Also returns the earlier files that none stands for. Checksums are matched first, since two lanes' files may have one name.
+/// A pattern or a result's folder may stand for more files than it did.
+async fn measure(session: &Session<'_>, name: &Path) -> anyhow::Result<Vec<RemoteFile>> {
+    let mut given = GivenInput::of_files(&[name.into()])?;
+    given.inspect(session.grid, None).await?;
+    let urls = Vec::from_iter(given.names.iter().map(|name| name.display().to_string()));
+    Ok(session.client.measure(&urls).await?.files)
+}
+
+/// Whether two paths may be one, as seen from two working folders.
+fn may_be_one_path(one: &str, other: &str) -> bool {
+    let folders =
+        |path| Path::new(path).components().rev().take_while(|it| matches!(it, Component::Normal(_)));
+    folders(one).zip(folders(other)).all(|(one, other)| one == other)
+}
+
+/// Each file comes with its size, if a server has told that. Also returns the earlier files that none stands for. Checksums are matched first, since two lanes' files may have one name.
 fn relate(
-    files: Vec<PathBuf>,
+    files: Vec<(PathBuf, Option<u64>)>,
     mut unlisted: Vec<InputSummary>,
 ) -> anyhow::Result<(Vec<Related>, Vec<InputSummary>)> {
     let (mut related, mut others) = (Vec::new(), Vec::new());
-    for file in files {
+    for (file, served_bytes) in files {
         let local = LocalFile::inspect(&file).ok();
         let bytes = local.as_ref().and_then(|it| it.bytes);
         let may_be_known = unlisted.iter().any(|it| Some(it.bytes) == bytes && it.sha256.is_some());
@@ -94,28 +110,50 @@ fn relate(
                 unlisted.remove(at);
                 related.push((file, Relation::Same));
             }
-            None => others.push((file, bytes)),
+            None => others.push((file, bytes.or(served_bytes))),
         }
     }
+    // Those that are where an earlier one was come first, so that no other is taken for it.
+    others.sort_by_cached_key(|(file, _)| {
+        unlisted.iter().all(|it| it.name != shown_name(&file.to_string_lossy()))
+    });
     for (file, bytes) in others {
         let name = shown_name(&file.to_string_lossy());
-        let namesake = unlisted.iter().position(|it| without_folders(&it.name) == without_folders(&name));
-        let relation = match (namesake.map(|at| unlisted.remove(at)), bytes) {
-            (None, _) => Relation::New,
-            (Some(earlier), Some(bytes)) if earlier.bytes != bytes || earlier.sha256.is_some() => {
-                anyhow::ensure!(
-                    earlier.name == name,
-                    "{name} has the name of its {}, and other reads. If it is a further lane, list both files. If it takes that \
-                     one's place, give --replace",
-                    earlier.name
-                );
+        let is_remote = is_url(&file) || is_result(&file);
+        let is_namesake = |it: &InputSummary| without_folders(&it.name) == without_folders(&name);
+        let at =
+            unlisted.iter().position(|it| it.name == name).or_else(|| unlisted.iter().position(is_namesake));
+        let Some(earlier) = at.map(|at| unlisted.remove(at)) else {
+            related.push((file, Relation::New));
+            continue;
+        };
+        let relation = match bytes {
+            Some(bytes) if earlier.bytes != bytes || earlier.sha256.is_some() && !is_remote => {
                 Relation::Changed
             }
-            (Some(_), None) if !(is_url(&file) || is_result(&file) || file.exists() || name == "-") => {
-                Relation::Gone
-            }
-            (Some(_), _) => Relation::Alike,
+            None if !(is_remote || file.exists() || name == "-") => Relation::Gone,
+            _ => Relation::Alike,
         };
+        // A sequencer gives a later run's files the same names, in another folder.
+        let is_elsewhere = !may_be_one_path(&earlier.name, &name);
+        let doubt = match relation {
+            Relation::Changed if earlier.name != name => Some("other reads"),
+            Relation::Alike if is_elsewhere => Some("no checksum to compare"),
+            _ => None,
+        };
+        if let Some(doubt) = doubt {
+            bail!(
+                "{name} has the name of its {}, and {doubt}. If it is a further lane, list both files. If it takes that one's place, \
+                 give --replace",
+                earlier.name
+            );
+        }
+        if relation == Relation::Gone && is_elsewhere {
+            eprintln!(
+                "warning: there is no {name}, so it is taken for {}, which is counted already.",
+                earlier.name
+            );
+        }
         related.push((file, relation));
     }
     Ok((related, unlisted))

@@ -101,6 +101,10 @@ impl Submit {
             if let Some(OtherInput { job, .. }) =
                 refusal.downcast_ref().filter(|_| sample.has_contents && sample.is_in_study)
             {
+                eprintln!(
+                    "warning: the files of {} have changed, and take the earlier ones' place.",
+                    sample.name
+                );
                 key = Hash::of_value("assay sample with other reads", &(key, job));
             } else if has_other_reads && sample.has_contents && key == by_names {
                 eprintln!(
@@ -146,7 +150,7 @@ impl Submit {
 
 /// What to say of a sample whose key has made `id`, when the grid cannot tell that this is the same request.
 async fn key_in_use(client: &Client, id: JobId, refusal: anyhow::Error) -> Result<anyhow::Error, Error> {
-    let refusal = match format!("{refusal:#}").contains(KEY_REUSED) {
+    let refusal = match refusal.is::<OtherInput>() || format!("{refusal:#}").contains(KEY_REUSED) {
         true => anyhow!("{id} has other options or other files than this command gives"),
         false => refusal,
     };
@@ -155,7 +159,7 @@ async fn key_in_use(client: &Client, id: JobId, refusal: anyhow::Error) -> Resul
             "it has an unfinished upload, and no job. To begin anew, run `assay job delete {id}` and then this command. It cannot be \
              resumed"
         ))),
-        status => status.map(|_| refusal.context("it was submitted before")),
+        status => status.map(|_| anyhow!("it was submitted before: {refusal:#}\nTo count it anew, run `assay job delete {id}` and then this command")),
     }
 }
 

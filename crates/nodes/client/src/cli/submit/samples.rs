@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use assay_api::{Acknowledged, NewSample, NewStudy, SampleStatus, StudyAmendment, StudyId};
+use assay_api::{Acknowledged, NewSample, NewStudy, SampleStatus, StudyAmendment, StudyId, StudyQuery};
 use assay_dataflow::JobId;
+use assay_program::InputSummary;
 use assay_sandbox::SampleSheet;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -65,6 +66,8 @@ struct Listed {
     fields: BTreeMap<String, String>,
     files: anyhow::Result<Vec<PathBuf>>,
     stated: StatedChecksums,
+    /// The files in its dataset, if it is a sample of another study.
+    kept: Option<Vec<InputSummary>>,
 }
 
 /// The samples that a study has before the sheet is added, by name.
@@ -85,12 +88,23 @@ impl Submit {
         output: Printer,
     ) -> anyhow::Result<()> {
         let (client, params) = (&session.client, serde_json::to_string(&self.kmer_planner()?.params)?);
-        let listed = match study::named_by(path) {
-            Some(study) => self.kept_samples(client, study).await?,
-            None => read_sheet(path)?,
+        let (mut listed, sheet) = match study::named_by(path) {
+            Some(study) => (self.kept_samples(client, study).await?, None),
+            None => {
+                let sheet = SampleSheet::read(path)?;
+                (list_samples(&sheet, path)?, Some(sheet))
+            }
         };
         listed.iter().try_for_each(|it| self.job_name(&it.sample).map(drop))?;
         let earlier = self.earlier_samples(client, &params).await?;
+        for Listed { sample, fields, .. } in &mut listed {
+            // A column that the sheet lacks stays as it is. An empty field takes the earlier one back.
+            let is_stated =
+                |column: &&String| self.replace || sheet.as_ref().is_none_or(|it| it.has_column(column));
+            let columns =
+                earlier.iter().filter_map(|study| study.get(sample)).flat_map(|it| it.fields.keys());
+            columns.filter(is_stated).for_each(|column| _ = fields.entry(column.clone()).or_default());
+        }
         let rows = self.check_files(session, listed, earlier.as_ref()).await;
         let mut rows = rows.with_context(|| path.display().to_string())?;
         let study = match self.name.clone().filter(|_| earlier.is_some()) {
@@ -143,8 +157,15 @@ impl Submit {
             sample: sample.name,
             fields: sample.fields,
             stated: Default::default(),
+            kept: Some(sample.files),
         };
-        Ok(client.study(study).await?.samples.into_iter().map(listed).collect())
+        Ok(client
+            .study_with(study, StudyQuery { to_change: false, files: true })
+            .await?
+            .samples
+            .into_iter()
+            .map(listed)
+            .collect())
     }
 
     /// `None` if the sheet makes no study.
@@ -176,8 +197,16 @@ impl Submit {
     ) -> anyhow::Result<Vec<Row>> {
         let row = async |listed: Listed| {
             let earlier = study.and_then(|study| study.get(&listed.sample));
-            let Listed { sample, fields, files, stated } = listed;
+            let Listed { sample, fields, files, stated, kept } = listed;
             let work = async {
+                if let (Some(kept), Some(earlier), false, Ok(_)) = (kept, earlier, self.replace, &files)
+                    && let Some(own) = earlier.files.iter().find(|file| !kept.contains(file))
+                {
+                    bail!(
+                        "it has {}, which the other study's lacks. To count it without that, give --replace",
+                        own.name
+                    );
+                }
                 let (name, keep_input) = (self.job_name(&sample)?, self.room.options().keep_input);
                 let is_in_study = study.is_some();
                 let request = SampleRequest {
@@ -355,8 +384,7 @@ impl Submit {
     }
 }
 
-fn read_sheet(path: &Path) -> anyhow::Result<Vec<Listed>> {
-    let sheet = SampleSheet::read(path)?;
+fn list_samples(sheet: &SampleSheet, path: &Path) -> anyhow::Result<Vec<Listed>> {
     let check = || {
         ensure!(!sheet.files().is_empty(), "it needs a column \"file\"");
         if let Some((column, file)) = sheet.unread_files().next() {
@@ -373,6 +401,7 @@ fn read_sheet(path: &Path) -> anyhow::Result<Vec<Listed>> {
         fields: sheet.fields(sample),
         files: expand_cells(path, cells).and_then(|files| dataset::refuse_among(&files).map(|()| files)),
         stated: sheet.checksums_of(cells),
+        kept: None,
     };
     Ok(sheet.samples().map(listed).collect())
 }

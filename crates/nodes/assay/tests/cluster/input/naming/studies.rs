@@ -140,6 +140,50 @@ fn a_sheet_that_swaps_two_samples_files_mixes_no_reads() {
 }
 
 #[test]
+fn no_earlier_version_stands_in_for_a_sample_that_is_gone() {
+    let scene = Scene::new(1);
+    scene.added("ann,a.fq,x", "--keep-input");
+    scene.added("ann,b.fq,x", "--replace");
+    let dataset = scene.json("job status march-ann")["dataset"].take();
+    scene.run(&format!("assay job delete march-ann; assay dataset delete {}", dataset.as_str().unwrap()));
+    assert!(scene.add("ann,b.fq,x", "").0.contains("has nothing left of ann"));
+    assert_eq!(scene.study("march").1, scene.counts(["b.fq"]));
+}
+
+#[test]
+fn a_lane_is_not_taken_for_its_namesake_or_dropped_by_a_recount() {
+    let scene = Scene::new(1);
+    scene.run("mkdir one two; cp a.fq one/r.fq; cp b.fq two/r.fq");
+    scene.added("ann,one/r.fq,x", "--keep-input --no-checksums");
+    assert!(scene.add("ann,two/r.fq,x", "").0.contains("If it is a further lane, list both"));
+    assert!(scene.add("ann,typo/r.fq,x", "").0.contains("it is taken for one/r.fq"));
+    scene.run("assay job submit --wait --name copy --min-count 1 --samples study:march");
+    scene.added("ann,two/r.fq,x ann,one/r.fq,x", "");
+    assert_eq!(scene.study("march"), (2, scene.counts(["a.fq b.fq"])));
+    let recount = "assay job submit --name march --min-count 1 --samples study:copy";
+    assert!(scene.refusal(recount).contains("it has two/r.fq"));
+}
+
+#[test]
+fn a_url_that_has_changed_is_noticed_and_a_field_can_be_taken_back() {
+    let scene = Scene::new(1);
+    let site = || scene.json("study status march")["samples"][0]["fields"]["site"].take();
+    scene.run("gzip a.fq");
+    scene.added("ann,s3://lab/a.fq.gz,x", "--keep-input");
+    let rows = "ann,s3://lab/a.fq.gz, ann,s3://lab/b.fq,";
+    assert_eq!(site(), "x");
+    for _ in 0..2 {
+        let (said, has_succeeded) = scene.add(rows, "");
+        assert!(has_succeeded && !said.contains("warning"), "{said}");
+    }
+    assert_eq!((site(), scene.study("march").0), (Value::Null, 2));
+    scene.run("cat c.fq >> b.fq");
+    assert!(scene.add(rows, "").0.contains("b.fq has changed"));
+    assert_eq!(scene.study("march"), (3, scene.counts(["a.fq.gz b.fq"])));
+    assert!(scene.refusal("assay job submit --name march@1 --samples sheet.csv").contains("end in @"));
+}
+
+#[test]
 fn no_change_to_a_fetched_study_passes_its_check() {
     let scene = Scene::new(1);
     scene.added("ann,a.fq,marsh ../bo,b.fq,harbour", "");
