@@ -247,7 +247,8 @@ fn is_address(field: &str) -> bool {
     let Some((top, _)) = field.split_once(['/', '\\']) else { return false };
     let is_root_or_host =
         ["", "~", ".", ".."].contains(&top) || top.ends_with(':') || top.starts_with("ftp.");
-    is_root_or_host || format_of(field).is_some_and(|ending| !ending.contains(' '))
+    let is_doi = top.strip_prefix("10.").is_some_and(|it| it.len() >= 4 && it.parse::<u64>().is_ok());
+    is_root_or_host || !is_doi && format_of(field).is_some_and(|ending| !ending.contains(' '))
 }
 
 /// Whether a `field` of the `sheet` names a real file, of the same format as `file`.

@@ -86,6 +86,8 @@ fn a_samples_fields_are_those_of_all_its_rows() {
         read("sample,file,a,b,c,d,e,f\nann,a.fq,,/home/ann,refs/x.fa,https://host/x,1/2/2020,0.5 mg/L")
             .unwrap();
     assert_eq!(Vec::from_iter(sheet.fields("ann").into_values()), ["1/2/2020", "0.5 mg/L"]);
+    let sheet = read("sample,file,doi,lane\nann,a.fq,10.1371/journal.pone.0012,10.1/x.fa").unwrap();
+    assert_eq!(Vec::from_iter(sheet.fields("ann").into_values()), ["10.1371/journal.pone.0012"]);
 }
 
 #[test]
