@@ -3,7 +3,7 @@
 - **Problem.** An independent check ran a metagenomics study as a new user would. A sheet of 300 samples became 300 unrelated jobs. Nothing signed said which job was which sample, one truncated file stopped the sheet,
   a later sheet needed every earlier file, and another k took a shell loop.
 - **Decision.** A study is a list in the ledger, from samples' names to ordinary jobs, which only grows. The grid signs each version of it. It owns no bytes.
-- **Result.** Every command takes under 0.3 s with 3 samples. With 3,000, the slowest is submitting and counting them, which fell from 197 s to 71 s.
+- **Result.** Every step takes under 0.4 s with 3 samples. With 3,000, the slowest is submitting and counting them, which fell from 197 s to between 71 and 80 s.
 - **Status.** Current: [`ledger/study`](../crates/core/ledger/src/study.rs), [`api/study`](../crates/infra/api/src/study.rs), [`submit/samples`](../crates/nodes/client/src/cli/submit/samples.rs) and
   [`submit/lanes`](../crates/nodes/client/src/cli/submit/lanes.rs). The options in the first four tables were reasoned about, and only the last of each was built.
 
@@ -57,7 +57,7 @@ The coordinators' list counts publications, and does not say of which version. S
 
 ## Time
 
-These are single runs of a development build. The client, three coordinators, one notary and three workers shared four cores of a very busy machine (a load of 60 to 105 on 32), with their files in memory.
+These are single runs of a development build. The client, three coordinators, one notary and three workers shared four cores of a very busy machine (a load of 60 to 135 on 32), with their files in memory.
 Each sample is 20,000 bases, so that only the overhead shows. Python runs the same program, and differs by the noise.
 
 | Seconds | 3 samples | In Python | 3,000, at first | 3,000 | In Python |
@@ -66,15 +66,17 @@ Each sample is 20,000 bases, so that only the overhead shows. Python runs the sa
 | then `study wait` | 0.19 | 0.20 | 0.15 | 45 | 44 |
 | The same sheet again | 0.05 | 0.06 | 1.4 | 0.9 | 0.9 |
 | `study status` | 0.04 | 0.03 | 0.07 | 0.09 | 0.07 |
-| `study fetch` | 0.06 | 0.05 | 18 | 18 | 21 |
+| `study fetch` | 0.06 | 0.05 | 18 | 6.6 | 21, before its fix |
 | `result verify` | 0.03 | 0.02 | 4.2 | 5.0 | 4.0 |
 | The pooled count | 0.29 | 0.25 | 5.5 | 6.9 | 7.9 |
 | Another k, with its wait | 0.37 | 0.28 | 119 | 74 | 83 |
-| `study publish` | 0.05 | 0.03 | 0.11 | 0.09 | 0.13 |
+| `study publish` | 0.05 | 0.03 | 0.11 | 0.75 | 0.13, before it read receipts |
 | `study delete --with-inputs` | 0.06 | 0.03 | 3.1 | 2.7 | 3.1 |
 
 - **Samples were submitted one after another,** at 65 ms each, nearly all of it in round trips. Now 16 of up to 8 MiB go at once. A larger one still goes alone, since it fills the link and takes memory.
-- **The search for repeated files was quadratic:** each sample indexed all earlier ones again. The two changes were measured together. The client's CPU fell from 35 s to 13 s, which only this one can explain.
+- **The search for repeated files was quadratic:** each sample indexed all earlier ones again. The two changes were measured only together, and the client's CPU fell from 35 s to between 13 and 17 s.
+- **A fetch started 32 threads for each sample,** to sync its few files. With one for each file, its CPU fell from 18 s to 7 s.
+- **`publish` reads every receipt,** to warn of those from before format 8, which have local folders.
 - **A job could read 1,024 datasets,** so 3,000 samples could not be pooled. From format 8 it is 16,384.
 - **What is left** is the grid's own cost for a job, about 24 ms on these cores.
 
