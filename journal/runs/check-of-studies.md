@@ -24,9 +24,10 @@ Reading found all but the restart, which only the run with faults showed. Most w
 |---|---|
 | Trimming | A model written from the manual alone, on 24,000 reads made to lie on the rules' edges. FASTQ, wrapped FASTA, BAM, archives, pipes, imports, sources, datasets, a resumed upload and masking gave its root. Other flags were refused for a key, a dataset and a merge, and so was a grid with a host of 0.8.0. |
 | Checksums | 16 kinds of file, on disk and by URL, each with a right and a wrong MD5 |
-| Plain witnesses | Four jobs of 150 Mbases on a fast link. In three the grid's figure was above the threshold. |
+| Plain witnesses | Five jobs of 150 Mbases on a link that was above the threshold. With no audits, seals convicted both liars. |
 | Look-ups | 118,000 counts in results of 0 to 25 Mbases, at k of 11 and 31, against the exported k-mers. Of 77 changed replies, 76 were refused, and one that proved too few buckets led to the right answer. |
 | The matrix | Text against each sample's own count, and Matrix Market in SciPy against the text |
+| The public page and Python | 150 samples, with markup in names and fields. Chromium's table equalled the command's, also with a notary killed. Python's three ways to search agreed. |
 | A fetched study | 12 ways to tamper with its folder. None passed as the study. |
 | Faults | Three clients added lanes to one study, while clients, leaders and notaries were killed or paused. The last four runs had 259 sheets and 52 faults: no signed version changed, each root was that of its files, and no added lane was lost. |
 | Later sheets | After the mends, 320 random sheets with deletions between them, against a model |
@@ -42,4 +43,4 @@ Letting probes rest changed the governor's modelled test, and weakened none of i
 - `study fetch` does not complete a folder that was fetched with `--only`.
 - A sample's name that begins with `"` is not quoted in TSV.
 
-It did not try the pages in a browser, Python, thousands of samples, a real bucket or archive, or any system but Linux.
+It did not try the dashboard, thousands of samples, a real bucket or archive, or any system but Linux.
