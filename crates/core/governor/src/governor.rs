@@ -99,7 +99,8 @@ impl Governor {
         let oldest = self.samples.iter().copied().min_by_key(|other| other.at).or(previous).unwrap_or(sample);
         self.samples.push(sample);
         self.samples.sort_by_key(|sample| sample.queue);
-        let median = self.samples[self.samples.len() / 2];
+        // Of two, the shorter counts: a queue on our own line delays both.
+        let median = self.samples[(self.samples.len() - 1) / 2];
         if self.medians.len() == TURNS {
             self.medians.pop_front();
         }

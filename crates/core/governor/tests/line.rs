@@ -267,6 +267,16 @@ fn the_owner_gets_the_line_while_only_one_server_answers() {
 }
 
 #[test]
+fn one_busy_server_of_two_is_not_taken_for_the_owner() {
+    for seed in SEEDS {
+        let two = Line { servers_left: 2, ..Line::of(2.0, seed) };
+        let record = Line { elsewhere_ms: [[150.0, 0.0], [0.0; 2], [0.0; 2]], ..two.clone() }.run(60);
+        record.assert(20..60, |it| it.used > 0.7 && it.delay_p95_ms < 100.0);
+        Line { owner: Owner::Upload, ..two }.run(60).assert(25..40, |it| it.used < 0.1);
+    }
+}
+
+#[test]
 fn a_video_call_keeps_a_short_queue_and_the_worker_has_the_rest() {
     for seed in SEEDS {
         let record = Line { owner: Owner::VideoCall(1.2 * MBIT), ..Line::of(2.0, seed) }.run(60);

@@ -74,6 +74,12 @@ fn scheduler(term: u64, now: Duration, rng: &mut StdRng, ledger: &Ledger) -> Sch
 }
 
 impl Sim {
+    /// The leader dies just as it has begun this pass.
+    pub fn fail_over_into(&mut self, pass: assay_ledger::NotedPass) {
+        self.leader.append(Command::HandOver(assay_ledger::HandoverNote::Passes(vec![pass])));
+        self.fail_over();
+    }
+
     /// The leader dies. Its successor starts from a snapshot, and a third of the runners are slow to find it.
     pub fn fail_over(&mut self) {
         let mut uncommitted = std::mem::take(&mut self.leader.uncommitted);

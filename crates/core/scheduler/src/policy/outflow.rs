@@ -6,6 +6,7 @@
 //! First tries go first, since every reducer lacks those. A lost output is lacked only by the reducers that have begun since, and if it
 //! is made again early, it may well be lost again. `journal/work-in-time.md` has the figures.
 
+use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
@@ -20,6 +21,13 @@ use crate::{
 pub(crate) fn is_full(state: &State, job: &Job, id: TaskId) -> bool {
     window(state, job, id.stage).is_some_and(|window| state.stage(job.id, id.stage).reading_store >= window)
         && !splits::is_in_the_fleet(state, job, id)
+}
+
+/// Whether a run has to wait for a worker that has its split, since enough runs are fetching theirs from other workers. If those are
+/// slow, all such runs turn to the notaries, so they too have a window.
+pub(crate) fn must_await_holder(state: &State, job: &Job, id: TaskId, runner: NodeId) -> bool {
+    splits::would_fetch_copy(state, job, id, runner)
+        && window(state, job, id.stage).is_some_and(|it| state.stage(job.id, id.stage).reading_copies >= it)
 }
 
 /// Whether an output has to wait its turn to be made again.

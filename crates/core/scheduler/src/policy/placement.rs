@@ -91,7 +91,10 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         shares,
     };
     if let Some(runner) = search.nearest().or_else(|| search.soonest(search.suits_everybody())) {
-        return Placement::Assign(runner.id());
+        let must_wait = kind.runs_kernel()
+            && pool != SlotPool::Notary
+            && outflow::must_await_holder(state, job, task, runner.id());
+        return if must_wait { Placement::Skip } else { Placement::Assign(runner.id()) };
     }
     let mut here = state.fleet.ranked(job.id, pool);
     let is_rival = state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind);

@@ -75,6 +75,11 @@ pub(crate) fn is_in_the_fleet(state: &State, job: &Job, id: TaskId) -> bool {
     local_workers(state, job, id).any(|worker| !has_output(worker))
 }
 
+/// Whether a run of the task on this runner would ask another worker for the split.
+pub(crate) fn would_fetch_copy(state: &State, job: &Job, id: TaskId, runner: NodeId) -> bool {
+    is_in_the_fleet(state, job, id) && !state.splits.holders((job.id, id.index)).contains(&runner)
+}
+
 /// How many transfers may be under way in the whole grid, so that an outage brings no storm.
 pub(crate) fn transfers_max(state: &State) -> usize {
     state.fleet.eligible_accounts().len().div_ceil(SPLIT_TRANSFERS_ONE_IN)

@@ -39,6 +39,8 @@ pub(crate) struct AttemptState {
     pub reads_from_workers: bool,
     /// When it began, its worker or another had a copy of its input (`policy::splits`).
     pub has_copy_of_split: bool,
+    /// That copy was another worker's.
+    pub fetches_copy: bool,
     /// One of its inputs has had to be made again. The attempt gets extra time for that only once, or attackers could
     /// extend it for ever by losing inputs.
     pub has_waited_for_repair: bool,

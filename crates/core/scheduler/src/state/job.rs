@@ -119,6 +119,8 @@ pub(crate) struct StageState {
     pub adjudicating: u32,
     /// Those of `making` that had no copy of their split to turn to (`policy::outflow`).
     pub reading_store: u32,
+    /// Those that fetch another worker's copy.
+    pub reading_copies: u32,
     /// How many of its attempts and outputs have been redone for slowness.
     pub speculated: u32,
     /// How many of those each account has caused, and their sum with each account's share capped.
@@ -406,6 +408,7 @@ impl JobState {
         add(&mut stage.late, attempt.is_late);
         add(&mut stage.making, attempt.is_making());
         add(&mut stage.reading_store, attempt.is_making() && !attempt.has_copy_of_split);
+        add(&mut stage.reading_copies, attempt.is_making() && attempt.fetches_copy);
         add(&mut stage.adjudicating, attempt.kind == AttemptKind::Adjudicate);
     }
 }

@@ -180,6 +180,7 @@ pub(crate) fn begin(
         reading: claims::reading(state, job, task, kind, on),
         reads_from_workers: true,
         has_copy_of_split: splits::is_in_the_fleet(state, job, task),
+        fetches_copy: splits::would_fetch_copy(state, job, task, runner),
         has_waited_for_repair: false,
         is_overtaken: false,
         clock_start: state.now,

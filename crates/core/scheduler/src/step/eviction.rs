@@ -16,7 +16,7 @@ use crate::{
 pub(crate) enum FullDisk {
     /// Others' bytes have gone since the attempt began.
     Cleared,
-    /// Another worker has room for the task.
+    /// Another runner has room for the task.
     FitsElsewhere,
     /// Earlier jobs, or earlier attempts of its own, will make room as they end.
     RoomToCome,
@@ -52,7 +52,10 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         if job.is_open() && halved.is_none() {
             // Nobody waits for an upload's early work, so it is not worth the notaries' time.
             FullDisk::RoomToCome
-        } else if has_passes && passes::may_fit_later(state, job, attempt) {
+        } else if has_passes && passes::may_fit_later(state, job, attempt)
+            // Halving has every mapper run again, which one full notary among many is not worth.
+            || halved.is_some() && eviction::fits_elsewhere(state, job, attempt)
+        {
             FullDisk::FitsElsewhere
         } else if let Some((mappers, half)) = halved {
             super::passes::begin(state, job, mappers, half);

@@ -1,5 +1,6 @@
 //! Shuffles that are larger than all the workers' disks together.
 
+use assay_ledger::NotedPass;
 use assay_protocol::PieceRange;
 use assay_scheduler::Standstill;
 
@@ -130,6 +131,40 @@ fn a_pass_that_no_longer_fits_is_halved() {
     let passes = passes_until_end(&mut grid, job);
     assert!(passes[1].end < planned.end, "{passes:?}");
     assert!(runs_by_notaries(&grid, job) <= 2, "{}", runs_by_notaries(&grid, job));
+}
+
+#[test]
+fn one_full_notary_among_four_begins_no_passes() {
+    let mut grid = grid_of(WORKERS as usize, MachineModel::HOME);
+    let mapper_bytes = model().stages[0].forward_bytes / 80;
+    let notary_with = |disk_bytes| MachineModel { disk_bytes, ..MachineModel::NOTARY };
+    let full = grid.add_notary(notary_with(7 * mapper_bytes));
+    grid.step();
+    grid.set_machine(full, notary_with(mapper_bytes / 100));
+    (0..6).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, Spread::Pieces(1))));
+    let job = grid.submit(model().with_audit_rate(1.0));
+    assert_eq!(passes_until_end(&mut grid, job), []);
+    assert!(attempts(&grid, job, 0, AttemptKind::Adjudicate).iter().any(|it| it.who == full));
+    assert!(grid.totals().full_disks > 0);
+}
+
+/// Each run that fetches a worker's copy of its split may turn to the notaries, so hundreds at once would drown their link.
+#[test]
+fn few_of_a_new_pass_fetch_copies_at_once_however_many_workers_are_free() {
+    let mut grid = outflow::behind_a_slow_link();
+    let gone = add(&mut grid, 1, MachineModel::HOME)[0];
+    grid.kill(gone, true);
+    let job = grid.submit(job(1.5e9, 900, 80));
+    wait(&mut grid, |grid| grid.job(job).counts(0).committed == 900);
+    grid.run_for(MINUTE);
+    grid.fail_over_into(NotedPass { job, mappers: 0, pass: PieceRange { start: 0, end: 70 } });
+    let newcomers = add(&mut grid, 200, MachineModel::HOME);
+    wait(&mut grid, |grid| attempts(grid, job, 0, AttemptKind::Restore).len() > 60);
+    grid.run_for(Duration::from_millis(300));
+    let reruns = attempts(&grid, job, 0, AttemptKind::Restore);
+    let fetching = reruns.iter().filter(|it| newcomers.contains(&it.who)).count();
+    assert!((1..=60).contains(&fetching), "{fetching}");
+    finish(&mut grid, job);
 }
 
 #[test]
