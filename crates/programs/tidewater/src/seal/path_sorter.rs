@@ -224,13 +224,13 @@ mod tests {
     use super::*;
     use crate::kmer::dna::mask;
 
-    /// A path whose bases next to the minimizer are zeros, but for those that `free` has. So many may share a neighbourhood.
+    /// A path whose half flank on the left of the minimizer is zeros, but for the bits of `free`. So many may share a neighbourhood.
     fn path((first, more, left, right): (u32, u32, u64, u64), free: u64, geometry: Geometry) -> SuperKmer {
         let (flank, middle) = (geometry.flank, geometry.middle());
         let first = first % (flank + 1);
         let more = more % (flank + 1 - first);
         let left = left & (mask(middle) | (free & mask(middle)) << (2 * middle));
-        let right = right & (free & mask(middle) | mask(middle) << (2 * middle));
+        let right = right & mask(flank);
         let bases = (u128::from(right) << (2 * flank) | u128::from(left)) >> (2 * first);
         let head = Kmer::new(first, bases as u64 & mask(flank), [first == 0, first + more == flank]);
         SuperKmer { bucket: 5, head, more, tail: (bases >> (2 * flank)) as u64 & mask(more) }
