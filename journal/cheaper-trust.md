@@ -47,4 +47,4 @@ So it helps deep reads, and not a diverse study's. The threshold of a quarter li
 | Reading a file straight into the hasher's buffers | In a model of that loop, 0.264 ns a byte against 0.290, which is within the noise and 0.004 of the share. |
 | Mapping the file, to read it only once | It might save 0.04. A file that is cut short meanwhile would kill the client with a signal. Not built. |
 
-What is left untried: scanning a group's consensus once for all its reads, the coordinators' 2 ns, and not grouping where no link is scarce.
+What is left untried: scanning a group's consensus once for all its reads, the coordinators' 2 ns, and not grouping where no link is scarce. [A later run](runs/trusted-share.md) has each step beside its limit, on a quiet machine.

@@ -15,7 +15,7 @@ A shard's paths also end at every branch. A path whose count falls from 2 to 1 e
 [`format/packed`](../crates/programs/tidewater/src/format/packed/mod.rs) has the layout. A locus is one path through both classes, with its errors and strains as one-base *variants*.
 [`stage/packed_witness`](../crates/programs/tidewater/src/stage/packed_witness.rs) brings those together with two external sorts, so its memory is bounded and its bytes do not depend on that bound.
 
-**The seal trusts nothing of the form.** Whatever the bytes decode to goes through the reducer's own counter, which gives each k-mer once. Then:
+**The seal trusts nothing of the form.** Whatever the bytes decode to goes through the reducer's own counter, which gives each k-mer once. ([A cheaper sorter](path-sorter.md) has since taken its place, and the times below are from before that.) Then:
 
 1. As many k-mers must come out as went in, so none occurred twice.
 2. Those that come out are tallied. If the tally holds, they are the true k-mers with their whole counts.
@@ -56,7 +56,7 @@ Of the 9.4 ns, decoding takes 1.8, sorting 2.8, counting 1.5, and writing the sh
 | `ocean`, 30 Gbases | 0.184 | 0.158 | 3.7 | 8.0 |
 
 That is 80 to 200 ns of a notary for each byte saved, against about 40 at 20 TB, and it would raise the trusted share of a small job by a tenth or so. So a task packs only if cut buckets have three quarters of its table.
-An operator with a slow link and idle cores would still gain 8 to 18% of these bytes. That needs the link's rate in the plan, and is not built.
+An operator with a slow link and idle cores would still gain 8 to 18% of these bytes. That is not built.
 
 ### What each part gains
 
@@ -81,6 +81,22 @@ Six workers and three notaries on loopback counted the 216 MB of `lab::reads_of_
 | Four liars, all convicted | 123.6 | 86.3 |
 
 The one large bucket's shard has 6.2 MB, and was restored. The rest is spot checks, and the small buckets that get the other copies of these reads' end k-mers, so the saving is a far smaller share than in a real job. With liars, most of the difference is chance.
+
+## Not on a fast link
+
+Packing spends a notary's core to spare its link. With `ocean`, a plain witness takes 0.24 bytes a base of the link, and a packed one 9 to 11 ns of a core. So packing ends the job sooner only if less than 22 to 26 MB/s can reach each of the notaries' cores.
+`natural` gives 20 to 26. Above **30 MB/s,** which errs towards packing, the client now leaves the second piece out of the final plan. For `natural` that saves notaries about 2 ns a base, and workers 7.
+
+The leader works that rate out, as the lesser of the notaries' links and the workers' timed uplinks, over the notaries' cores. The first user has 8 MB/s with 16 cores.
+
+| Choice | Why |
+|---|---|
+| A link whose rate is not stated counts as one typical worker's timed line. | Elsewhere it counts as a gigabit for each notary. Twelve notaries of three cores behind one unstated gigabit would then not pack, and lose two hours. |
+| It uses timings, and not what readers have got. | Readers get only what they ask for, so that figure sinks whenever cores are the limit. |
+| With no timing, or a leader of 0.8.0, the job packs. | A wrong "plain" costs hours of the link, and a wrong "packed" minutes of CPU. |
+| The plan decides, and not the worker. | Two honest runs of a task must write the same bytes. |
+
+On real processes with one-core notaries, the rate was 375 MB/s on loopback and 1.5 behind a link of 100 Mbit/s. Only the second grid restored a shard, and both gave one root. No large job has been timed both ways.
 
 ## The attacks
 

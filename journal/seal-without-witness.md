@@ -2,7 +2,7 @@
 
 - **Problem.** [The joint seal](joint-seal.md) reads each reducer's weak k-mers in a *witness*, and throws them away. For diverse reads that is two thirds of what comes back over the operator's link.
 - **Idea.** The reducer's worker proves, with the sum-check protocol, that the reads less the shards are further k-mers that each occur once. The proof takes a few kilobytes.
-- **Result.** Simulated with a prototype's costs, an ocean study on 1 Gbit/s takes 4.7 hours in place of 6.5. The trusted side's CPU is estimated at 0.8 to 1.1 of the reference's, where at most 1 was asked for.
+- **Result.** Simulated with a prototype's costs, an ocean study on 1 Gbit/s takes 4.7 hours in place of 6.5. The trusted side's CPU, measured step by step, is 0.8 to 1.1 of the reference's, as with witnesses. At most 1 was asked for.
 - **Status.** Not in the product. This entry has the argument. [The trial](runs/seal-without-witness.md) has the measurements, the verdict, and what is left to build.
 
 ## Why two earlier prototypes disagreed

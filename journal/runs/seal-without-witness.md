@@ -1,12 +1,13 @@
 # A trial of the seal with no witness
 
 - **Question.** Does [this seal](../seal-without-witness.md) take a fifth off `tidewater-1g`, with a trusted share of at most 1, and lose nothing on reads with few singletons? It was to be built only if so.
-- **Verdict. The time passes, and the share is not shown, so it is not built yet.** The wait falls by 27% at full size, if shards travel packed. The share is then estimated at 0.8 to 1.1, a little under the witness's.
-  If shards travel as they are stored, the share is under 1, but the wait falls by only 18%. Reads with few singletons wait 8% less, and cost the notaries more CPU.
-- **Next.** Measure the share on a quiet machine, and make the tally cheaper. If it is then at most 1, build [the plan](#what-is-left-to-build).
+- **Verdict. The time passes, and the share does not, so it is not built.** The wait falls by 27% at full size, if shards travel packed. [Measured](#the-trusted-share) on plain FASTQ, the share is then **0.80, 1.01 and 1.10** in three turns, and 0.81, 0.96 and 1.08 with today's witnesses.
+  With gzip it is 0.71 to 0.88. If shards travel as they are stored it is 0.68 to 0.96, but the wait falls by only 18%. Reads with few singletons wait 8% less, for about the same CPU.
+- **Next.** Proofs cost the trusted side what witnesses do, within 6%. So the gate now turns on the steps that both have, which must get [about 3 ns a base cheaper](trusted-share.md#each-step-and-its-limit). Then build [the plan](#what-is-left-to-build).
 
 The code is in history. "Prototype a seal that reads no witness" has the prototype, with `tidewater/examples/sumcheck.rs`. "Simulate proofs in place of witnesses, under a scheduler that paces reducers" has the simulator's stand-in, which was run on top of "Simulate a client that groups its reads".
-**All CPU times are from a Zen 5 machine at a load of 60 to 180 on 32 cores.** The same work varied by up to a factor of two.
+"Bring back the prototype of a seal that reads no witness, and count repeats before its tally" has it on the kernels of version 7, with `scripts/measure-proofs`.
+**But for the trusted share, all CPU times are from a Zen 5 machine at a load of 60 to 180 on 32 cores.** The same work varied by up to a factor of two.
 
 ## The field
 Nanoseconds for a multiplication with about 124 bits of field, in four chains, at best. Plonky3 is version 0.3.
@@ -34,7 +35,7 @@ Nanoseconds a base, on 1 Gbase of `ocean` in parts of 64 MiB, with 4,000 cells. 
 So it adds 3.0 to 3.6 ns a base, three times what AES does. With 32 cells it adds 1.6. The keys of 4,000 cells take 0.3 s and 86 MB, and the bins 33 MB for each thread.
 
 **A wrong guess.** We expected 1.2 ns, from counting multiplications. They are under half of the time: the rest is the bins, which fit no cache, and the tables' indexes. Working those out ahead with `pdep`, and prefetching the bins, gained nothing that we could measure.
-Not tried: two primes of 50 bits with IFMA, sixteen super-k-mers to a vector, and merging the equal super-k-mers of a grouped part first.
+[Counting a grouped part's repeats first](#the-trusted-share) saves a third of that. Not tried: two primes of 50 bits with IFMA, and sixteen super-k-mers to a vector. Both need AVX-512, which our quiet machine lacks.
 
 ## The prover and the check
 The first reducer of 20 TB of `ocean`, of 4,000: 2.5 Gbases, 661 million distinct items and 100 graph tasks, made by the real kernels of version 6. The proof passed.
@@ -101,20 +102,43 @@ On seed 102, a prover five times as slow gives 4.70. If 10% of proofs are broken
 Before reducers were paced, and with an earlier stand-in, the gains were 25, -10 and 27%, and with few singletons 6, -8 and 7%. In the two losses notaries ran over twice as many tasks. We did not find out why.
 
 ## The trusted share
-No grid has run with the prototype, so this is a sum of parts, in ns a base of `ocean`. The first column is a real grid of 1 Gbase, in two runs, before grouping and packed witnesses.
+No grid can run a full-size job here, and none has run with the prototype. So this is a sum of steps, and each was measured three times. The machine had 32 virtual cores of Zen 3, with no AVX-512, and ran nothing else. Its host had other tenants.
 
-| | 1 Gbase, measured | Full size: witness | Proof, packed shards | Proof, stored shards |
+- **Seals, reducers and graph tasks** ran on one thread, on the same 256 buckets of 20 TB, which stand for 1.2 Gbases. A proof's seal is the notary's whole check, and restores the shard if that is packed. Its proofs passed in an earlier session.
+- **The proofs' tally** is what it adds to a notary's work on 1 Gbase of grouped parts, with 4,000 cells.
+- **The client, the coordinators and the rest of the notaries** are a real grid on 2 Gbases, behind 400 Mbit/s, so that most reads are grouped. That job's own seals were timed apart, and taken off.
+
+| ns a base: the median, and the range | `ocean` | `natural` | `soil` |
+|---|---|---|---|
+| The client, on plain FASTQ | 8.0 (7.3-9.2) | 6.8 (6.6-7.5) | 8.8 (7.5-9.0) |
+| Notaries, apart from seals | 6.8 (6.7-8.6) | 5.0 (4.7-6.0) | 9.4 (8.8-10.7) |
+| Coordinators | 1.4 (1.4-1.8) | 1.0 (0.9-1.1) | 2.1 (1.8-2.3) |
+| The seal of a packed witness | 10.9 (9.4-11.7) | 5.7 (4.7-6.0) | 16.2 (14.9-16.3) |
+| The seal of a plain one | 7.5 (6.2-8.6) | 3.5 (3.3-3.5) | 10.6 (9.4-12.6) |
+| The proofs' tally, as first written | 4.4 (4.1-5.6) | 4.3 (4.1-5.2) | 4.6 (4.4-5.6) |
+| The same, with repeats counted first (used below) | 2.8 (2.7-4.4) | 2.1 (1.8-2.1) | 5.4 (4.1-5.7) |
+| The seal of a proof, with packed shards | 7.9 (7.1-8.3) | 3.9 (3.0-4.1) | 11.9 (11.3-12.7) |
+| The same, with stored shards | 4.1 (3.3-4.4) | 2.1 (1.6-2.1) | 5.5 (5.3-5.9) |
+| The reference: reading and mapping 1 Gbase, and those buckets | 28.2 (26.7-33.2) | 19.3 (16.4-23.7) | 34.9 (34.3-42.3) |
+
+| The share, in each turn | `ocean` | `natural` | `soil` | `ocean` as gzip |
 |---|---|---|---|---|
-| The client | 3.7 | 6.5 with grouping | 6.5 | 6.5 |
-| Notaries, apart from seals | 5.5 | 5.5 | 8.5 | 8.5 |
-| Seals | 3.1 | 10.7 | 6.1 | 3.0 |
-| Coordinators, mostly fixed | 2.0 | | | |
-| The reference | 16.3 | 20 to 28 | 20 to 28 | 20 to 28 |
-| **Share** | 0.88 | 0.8 to 1.1 | **0.8 to 1.1** | 0.6 to 0.9 |
+| Packed witnesses, as today | 0.81, 1.08, 0.96 | 0.82, 0.87, 1.19 | 0.90, 0.96, 1.05 | 0.73, 0.82, 0.83 |
+| Plain witnesses | 0.69, 0.96, 0.88 | 0.73, 0.80, 1.04 | 0.77, 0.80, 0.94 | 0.61, 0.70, 0.75 |
+| **Proofs, and packed shards** | **0.80, 1.10, 1.01** | 0.84, 0.88, 1.21 | 0.96, 0.99, 1.06 | 0.71, 0.84, 0.88 |
+| Proofs, and stored shards | 0.68, 0.96, 0.87 | 0.76, 0.81, 1.08 | 0.79, 0.80, 0.89 | 0.60, 0.70, 0.75 |
 
-The reference at full size is the small one's, and what full buckets add to its reducers and graph tasks: 4.6 and 12 ns in two noisy runs. Grouped parts should make notaries cheaper, which is not counted.
+The share is defined by the worse of plain and gzip, and its median there is 1.01. The sum of the steps' medians gives 0.94. **We do not count that as a pass,** since the noise is larger than the margin, and the errors that we know of mostly flatter it:
 
-With a quarter of the singletons, proofs cost about 2.4 ns more than witnesses. On the small job they would add 1.1 for `ocean`, and 1.4 for `natural`, whose share was already 0.95 and 1.11 here. So **only large jobs behind a scarce link should have keys,** and the tally should stop if the reads turn out to have few singletons.
+- The three kinds of reads were timed at once, which slows the reference more than it does the real grid's steps. In an earlier session the reference took 23.0 to 26.0 for `ocean`. Its seals and its reference, with these other steps, give 1.06.
+- Scratch space and stores were in memory, and the network was loopback. Bins of full size add about 0.5 to the client, and [on 56 machines](../where-time-goes.md) notaries took 22 in all, where these steps give 18.
+- On the other side, the reference would spill to disk, a small job's coordinators have fixed costs, and its notaries fetch 0.2 bytes a base where proofs need 0.055.
+
+**Counting repeats first** shares the table that [the AES tally has](../cheaper-trust.md#counting-repeats-first), and costs each super-k-mer one more multiplication, by its weight. The tallies are the same bit for bit. It does not pay for `soil`.
+
+**A wrong guess.** We had estimated that proofs cost 2.4 ns more than witnesses with a quarter of the singletons. For `natural` it is 0.2 to 0.4, now that repeats are counted. A small job would still pay for the tally and gain nothing, so **only large jobs behind a scarce link should have keys.**
+
+Packing half of the shards should give about 22% and a share of 0.94. That is only the middle of two rows, and was not run.
 
 ## What is left to build
 In this order, off by default. Lines are estimates, without tests. Steps 1 and 2 can show the share on real processes before anything decides finality.
