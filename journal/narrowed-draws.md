@@ -27,6 +27,7 @@ Simulated with `--example profile -- audited`: a fortieth of the job, the fleet 
 | The same, with no auditor in the queue | 2.6, 2.4 | 1.7, 1.5 | 0 | 1.8, 2.0 |
 
 Seeds 3 to 6, which I did not tune on, took 2.2, 2.3, 2.3 and 2.6 hours, and 1.7, 1.7, 2.1 and 2.0 TB. **So the aim of 2.5 hours is met in five runs of six, and that of 1.5 TB is missed by a sixth on average.**
+After other changes to the scheduler, seeds 1 and 2 took 2.54 and 2.30 hours, with the same bytes, so that margin is within the noise.
 What comes besides the result is the reducers that notaries run, for liars and after an audit's second silence. More replacements would save some, but change the bound.
 
 With 2% stallers the job took 3.0 hours and 3.0 TB. With 2% who feign open NATs it took 2.9 hours and 5.0 TB, since they are drawn and then read through a notary. One run each.
@@ -50,7 +51,7 @@ For a stage with no shuffle, 40 tasks of 60 s with six auditors, turns cut the i
 | Draw plainly, and again if somebody cannot be connected to | Colluders would have two chances. |
 | All audits wait for the holders | Built. Where the notaries have room, a slow holder then costs far more than it saves. Listing no holders there instead broke two tests. So the assignment says it, in a flag that only seals had used. |
 
-A client that assumes more hostile accounts than a parent job did adds the narrowed tries to that job's risk, since rule 1 was checked only at the parent's share.
+A client that assumes more hostile accounts than a parent job did adds to that job's risk the narrowed tries that rule 1 would have forbidden at its own share.
 
 ## Wrong guesses
 

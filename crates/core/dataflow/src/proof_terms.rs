@@ -67,13 +67,15 @@ impl ProofTerms {
     }
 
     /// The same bound, for another share of hostile accounts. Draws were narrowed only as far as was safe at the job's own share, so at a greater
-    /// one they count besides.
+    /// one, those that would not have been safe count besides.
     pub fn collusion_if(&self, hostile_share: f64) -> f64 {
         let risk = Risk { hostile_share, ..Risk::default() };
         let own = Risk { hostile_share: self.hostile_share, ..risk };
         Risk::of_any(self.audits.iter().map(|&AuditedStage { tasks, auditors }| {
-            let is_uncovered = hostile_share > own.hostile_share && own.allows_narrowing(auditors.into());
-            let narrowed = if is_uncovered { risk.with_narrowed(tasks.into(), auditors) } else { 0.0 };
+            // Retries have more auditors, and narrowing pays less with each.
+            let uncovered = (auditors.max(1)..=u8::MAX).find(|&it| !risk.allows_narrowing(it.into()));
+            let uncovered = uncovered.filter(|&it| auditors > 0 && own.allows_narrowing(it.into()));
+            let narrowed = uncovered.map_or(0.0, |it| risk.with_narrowed(tasks.into(), it));
             risk.with(tasks.into(), auditors) + narrowed
         }))
     }
@@ -95,5 +97,6 @@ fn draws_are_narrowed_only_where_the_bound_covers_them_and_a_greater_share_count
     };
     assert_eq!(terms.collusion(), risk(0.02).with(1, 7));
     assert!(risk(0.2).with_narrowed(1, 7) > risk(0.2).with(1, 7));
+    assert!(terms.collusion_if(0.05) < 1.001 * risk(0.05).with(1, 7));
     assert!(terms.collusion_if(0.2) > risk(0.2).with_narrowed(1, 7));
 }
