@@ -7,8 +7,8 @@ target := $(or $(CARGO_TARGET_DIR),target)
 # Cargo locks its folder, so the lints have another. There, macros and build scripts run once, and are not worth optimising.
 lint = CARGO_TARGET_DIR=$(target)/lints cargo $(1) --quiet --locked --config 'profile.dev.package."*".opt-level=0'
 
-all: formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk
-.PHONY: all formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk
+all: formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk assemble
+.PHONY: all formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk assemble
 
 formatting:
 	cargo fmt --all --check
@@ -41,5 +41,5 @@ nextest:
 python: tools
 	scripts/lint-python
 
-minimap2 seqtk: tools
+minimap2 seqtk assemble: tools
 	$(needs) need_module examples/$@

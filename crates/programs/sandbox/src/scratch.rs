@@ -83,7 +83,7 @@ pub struct Place {
 }
 
 impl ScratchFiles {
-    /// Sets `bytes_max` of the host's disk aside, so that a host without the room gives up before it has computed anything.
+    /// Sets `bytes_max` of the host's disk quota aside, so that a host that lends too little gives up before it has computed anything.
     pub fn new(scratch: &Scratch, bytes_max: u64, side_paths: &[String]) -> io::Result<Self> {
         let root = Node { link: None, kind: Kind::Folder, bytes: 0, slots: Vec::new() };
         let mut files = Self {

@@ -20,6 +20,11 @@ fn minimap2_among_liars_aligns_as_the_native_program_does() {
 }
 
 #[test]
+fn the_template_for_assembly_gives_the_native_contigs_among_liars() {
+    assert!(run_example("assemble").contains(r#""samples_equal":6"#));
+}
+
+#[test]
 fn two_stages_of_seqtk_equal_the_native_pipe() {
     assert!(run_example("seqtk").contains("All 3366 reads equal"));
 }
