@@ -67,6 +67,13 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [fair-cpu](fair-cpu.md) | Sharing cores by time used, so that a slow seal or kernel delays only its own job. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
 | [samples](samples.md) | Sample sheets, pairs and one file a task; a sealed pipeline for distances between samples, and why it does not pay. |
+| [sheets](sheets.md) | Sheets as other tools write them, and their checksums. |
+| [studies](studies.md) | A study is a list of jobs that only grows, and each version is signed. |
+| [read-trimming](read-trimming.md) | Trimming adapters and tails of G, beside fastp. |
+| [long-tasks](long-tasks.md) | A long task is not a slow worker. |
+| [narrowed-draws](narrowed-draws.md) | Keeping full audits off the operator's link. |
+| [scratch-files](scratch-files.md) | Scratch files that cannot tell one PC from another. |
+| [assembly](assembly.md) | Assembly, a job on which the grid saves its operator's CPU. |
 | [cheats](cheats.md) | Why random lies cannot test a witness, and what `pipeline check` asks for instead. |
 | [wasi](wasi.md) | Existing programs as kernels: WASI, floats in integer code, and tasks of an hour. |
 | [newcomer-port](newcomer-port.md) | Porting bwa and Prodigal from the guide alone, and a port that ran cleanly and was wrong. |
@@ -115,6 +122,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [kernel-cpu](kernel-cpu.md) | Faster seals, a faster reference, and why the trusted share missed its target. |
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
 | [peer-to-peer](peer-to-peer.md) | Plain QUIC through NATs, with an introducer that keeps no state, in place of iroh and a relay. |
+| [proxies](proxies.md) | Workers dial directly and through a web proxy at once, and say why the proxy failed. |
 | [governor](governor.md) | How a worker finds its line's rate, and yields to its owner. |
 | [kept-connections](kept-connections.md) | One connection for each pair of workers, used both ways while their job lasts. |
 | [large-packets](large-packets.md) | Large QUIC packets between machines with jumbo frames, at no cost to homes. |
@@ -191,6 +199,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [unitigs](unitigs.md), [merges](merges.md) | Unitigs of a result of any size within a given memory, and adding results without their reads. |
 | [lookups](lookups.md) | Proving a count, or an absence, without downloading the result. Downloads that resume. |
+| [study-search](study-search.md), [matrix](matrix.md) | Finding a gene in every sample of a study, with proofs. A matrix of thousands of samples within a given memory. |
 | [publishing](publishing.md) | A page for each published result, how its bytes reach strangers, and credit that goes by work. |
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
@@ -215,6 +224,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [ordinary-days](runs/ordinary-days.md) | Queued jobs, a crowd that comes late, PCs that reboot, and one hot bucket: what each rule gained. |
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [twenty-terabytes](runs/twenty-terabytes.md) | 1, 4 and 20 TB on real machines, and what each run broke. |
+| [first-users-terms](runs/first-users-terms.md) | A thousand workers behind a real limit of 1 Gbit/s, and how the first such run collapsed. |
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |
 | [sixth-release](runs/sixth-release.md) | Mending the losses and wrong answers of 0.5.0: what the checks found before and after, and the leads that are left. |
 | [seventh-release](runs/seventh-release.md) | Mending the stalls and false grants of 0.6.0: what the checks found, what it cost, and what is left. |
@@ -226,6 +236,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
+| [check-of-studies](runs/check-of-studies.md) | An independent check of studies, sheets and trimming, also under faults. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 
