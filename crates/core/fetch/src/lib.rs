@@ -25,7 +25,7 @@ pub use self::{
     queue::{FairQueue, ReaderClass, SendHistory, ServingPriority},
     rank::{HolderKind, rank_input_holders, rank_output_holders},
     report::ReportTimer,
-    upload_window::UploadWindow,
+    upload_window::{SaveTime, UploadWindow},
 };
 
 /// A pseudo-random number that depends only on the key.

@@ -60,6 +60,8 @@ pub const STARTING: &str = "this notary has just started";
 pub const UNREAD: &str = "no notary's disk can read";
 /// After a [`part_path`], this asks for an acknowledgement that has the part's `contents`. See [`Upload::checks_contents`](crate::Upload).
 pub const WITH_CONTENTS: &str = "?contents=true";
+/// A header of a part's acknowledgement: the milliseconds since its last byte came. Releases before 0.9.0 leave it out.
+pub const SAVING_MS: &str = "assay-saving-ms";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.

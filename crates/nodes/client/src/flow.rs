@@ -38,6 +38,10 @@ impl Flow {
         self.response.url()
     }
 
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.response.headers().get(name)?.to_str().ok()
+    }
+
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, RequestFailure> {
         Ok(unless_silent(self.silence_max, self.response.chunk()).await??)
     }

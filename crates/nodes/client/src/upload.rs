@@ -21,10 +21,11 @@ use std::{
 use anyhow::Context;
 use assay_api::{
     Cause, Upload,
-    notary::{WITH_CONTENTS, attachment_path, part_path},
+    notary::{SAVING_MS, WITH_CONTENTS, attachment_path, part_path},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{ContentSum, JobId};
+use assay_fetch::SaveTime;
 use assay_program::{CutError, CutOptions, InputFile, InputSummary, PartPlace, Program};
 use assay_protocol::{StorageAck, placement::score};
 use assay_sandbox::StoredSide;
@@ -296,8 +297,9 @@ impl Uploader {
         path: &str,
         name: PieceRef,
         bytes: Bytes,
-    ) -> Result<(SignedAck, Option<Duration>), Error> {
+    ) -> Result<(SignedAck, Option<SaveTime>), Error> {
         let save = |notary: NotaryEndpoint| async {
+            let asked = Instant::now();
             if name.bytes >= ASK_FIRST_BYTES {
                 match notary.send(notary.request(Method::GET, &self.part_path(name))).await {
                     Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
@@ -305,7 +307,9 @@ impl Uploader {
                 }
             }
             let began = Instant::now();
-            Ok((put(notary, path, bytes.clone()).await?, Some(began.elapsed())))
+            let (ack, saving) = put(notary, path, bytes.clone()).await?;
+            let on_link = began.elapsed().saturating_sub(saving);
+            Ok((ack, Some(SaveTime { whole: asked.elapsed(), on_link })))
         };
         self.retry_through_outages(|| self.notaries.run_for(FirstChoice::OwnerOf(name.hash), save)).await
     }
@@ -387,6 +391,13 @@ impl Uploader {
     }
 }
 
-async fn put(notary: NotaryEndpoint, path: &str, bytes: Bytes) -> Result<SignedAck, RequestFailure> {
-    notary.send(notary.request(Method::PUT, path).body(bytes)).await?.json().await
+/// Also returns how long the notary took once it had the bytes, or zero if it does not say.
+async fn put(
+    notary: NotaryEndpoint,
+    path: &str,
+    bytes: Bytes,
+) -> Result<(SignedAck, Duration), RequestFailure> {
+    let reply = notary.send(notary.request(Method::PUT, path).body(bytes)).await?;
+    let saving_ms = reply.header(SAVING_MS).and_then(|ms| ms.parse().ok());
+    Ok((reply.json().await?, Duration::from_millis(saving_ms.unwrap_or(0))))
 }

@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use assay_fetch::UploadWindow;
+use assay_fetch::{SaveTime, UploadWindow};
 
 /// A client with its input, and the notaries that it sends to.
 pub(crate) struct Sender {
@@ -44,7 +44,9 @@ impl Sender {
             saving.iter_mut().for_each(|part| part.seconds_left -= span);
             if first == to_save {
                 let part = saving.pop_front().expect("it ends first");
-                window.end(self.part_bytes, Some(Duration::from_secs_f64(now - part.began)));
+                let whole = Duration::from_secs_f64(now - part.began);
+                let on_link = whole.saturating_sub(Duration::from_secs_f64(self.save_seconds));
+                window.end(self.part_bytes, Some(SaveTime { whole, on_link }));
                 saved.push(now);
             } else if first == to_arrive {
                 let part = sending.pop_front().expect("it arrives first");

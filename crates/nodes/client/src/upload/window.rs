@@ -1,7 +1,6 @@
 //! Waiting for room in an upload's window. The rule is [`assay_fetch::UploadWindow`].
 
-use std::time::Duration;
-
+use assay_fetch::SaveTime;
 use tokio::sync::watch;
 
 #[derive(Clone)]
@@ -30,7 +29,7 @@ impl UploadWindow {
 
 impl InFlight {
     /// The part has been saved, which took so long if it had to be sent.
-    pub fn end(self, took: Option<Duration>) {
+    pub fn end(self, took: Option<SaveTime>) {
         self.window.state.send_modify(|window| window.end(self.bytes, took));
     }
 }

@@ -1,10 +1,10 @@
 //! Parts and attachments, from a client. Each is held in memory while it is checked, tallied and saved.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use assay_api::{
     Cause, Problem,
-    notary::{PART_BYTES_MAX, UNREAD},
+    notary::{PART_BYTES_MAX, SAVING_MS, UNREAD},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
@@ -13,6 +13,7 @@ use axum::{
     Json,
     body::{Body, BodyDataStream},
     extract::{Query, State},
+    response::IntoResponse,
 };
 use futures::{TryFutureExt, TryStreamExt};
 use serde::Deserialize;
@@ -78,9 +79,11 @@ pub async fn part(
     name: PieceInPath,
     Query(wanted): Query<Wanted>,
     body: Body,
-) -> AckResponse {
-    let ReceivedPiece { job, draft, piece, _permits } = receive(&api, capability, name.0, body).await?;
-    Ok(Json(api.notary.take_part(job, &draft, piece, wanted.contents).await?))
+) -> Result<impl IntoResponse, Problem> {
+    let ReceivedPiece { job, draft, piece, arrived, _permits } =
+        receive(&api, capability, name.0, body).await?;
+    let ack = api.notary.take_part(job, &draft, piece, wanted.contents).await?;
+    Ok(([(SAVING_MS, arrived.elapsed().as_millis().to_string())], Json(ack)))
 }
 
 pub async fn attachment(
@@ -89,7 +92,7 @@ pub async fn attachment(
     name: PieceInPath,
     body: Body,
 ) -> AckResponse {
-    let ReceivedPiece { job, draft, piece, _permits } = receive(&api, capability, name.0, body).await?;
+    let ReceivedPiece { job, draft, piece, _permits, .. } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_attachment(job, &draft, piece).await?))
 }
 
@@ -97,6 +100,7 @@ struct ReceivedPiece<'a> {
     job: JobId,
     draft: Arc<Pipeline>,
     piece: Piece,
+    arrived: Instant,
     _permits: Vec<MemoryPermit<'a>>,
 }
 
@@ -120,6 +124,7 @@ async fn receive(
         (_, Err(full)) if full.cause == Cause::Full => return Err(after_discarding(body, full).await),
         (upload, received) => (upload, received?),
     };
+    let arrived = Instant::now();
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
     let piece = blocking(verify).await?;
     api.notary.charge(&upload, name).await?;
@@ -128,7 +133,7 @@ async fn receive(
     } else {
         (piece, vec![permit])
     };
-    Ok(ReceivedPiece { job, draft: upload.draft, piece, _permits })
+    Ok(ReceivedPiece { job, draft: upload.draft, piece, arrived, _permits })
 }
 
 /// Answering in mid-body resets the connection, and the client would never learn why it was refused.
