@@ -85,10 +85,15 @@ where
 
     /// The next success, or the worst failure once nobody is left to ask.
     pub async fn next(&mut self) -> Result<T, Error> {
+        self.next_of(1).await
+    }
+
+    /// The same, for a caller that has no use for fewer than `needed` more. It fails as soon as too few are left.
+    pub async fn next_of(&mut self, needed: usize) -> Result<T, Error> {
         if self.running.is_empty() {
             self.ask_another();
         }
-        loop {
+        while self.running.len() + self.untried.len() >= needed {
             match timeout(self.hedge_after, self.running.next()).await {
                 Ok(Some((_, Step::Ended(Ok(success))))) => {
                     self.hedges.budget.lock().unwrap().succeeded();
@@ -103,15 +108,11 @@ where
                     self.prefer(site);
                     self.ask_another();
                 }
-                Ok(None) => {
-                    return Err(self
-                        .worst_failure
-                        .take()
-                        .unwrap_or(Error::Unavailable("too few notaries".into())));
-                }
+                Ok(None) => break,
                 Err(_) => self.hedge(),
             }
         }
+        Err(self.worst_failure.take().unwrap_or(Error::Unavailable("too few notaries".into())))
     }
 
     /// Records a failure, and asks one more location in its place.

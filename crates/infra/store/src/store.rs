@@ -341,7 +341,8 @@ impl Store {
         let mut copies = QuorumRequest::start(locations, self.quorum(), 0, &self.hedges, confirm);
         let mut sites = Vec::new();
         while !self.is_enough(&sites) {
-            let Ok(site) = copies.next().await else { return false };
+            let needed = self.quorum().saturating_sub(sites.len()).max(1);
+            let Ok(site) = copies.next_of(needed).await else { return false };
             sites.push(site);
         }
         true
