@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A write lags when it has taken this many times as long as the others'.
-const LAG_FACTOR: u32 = 4;
+pub(crate) const LAG_FACTOR: u32 = 4;
 /// With one, the fault could be the writer's, or in the path between the two.
 const COMPLAINANTS_MIN: usize = 2;
 

@@ -48,6 +48,7 @@ mod inventory;
 mod kept_marks;
 mod key;
 mod laggards;
+mod late_lists;
 mod listing;
 mod long_writes;
 mod multipart;

@@ -232,9 +232,13 @@ impl Store {
         let query = HoldingsQuery { jobs, scope: ListScope::Within(horizon) };
         let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
         let answers = tokio::select! {
-            answers = join_all(answering.iter().map(|peer| peer.holdings(&query, &self.peers))) => answers,
+            answers = self.lists_of(&answering, &query) => answers,
             never = self.copy_without_lists(&query, &questions, ledger) => match never {},
         };
+        if answers.len() < answering.len() {
+            survey.unlisted = Some(Error::Unavailable("another notary is slow to list its copies".into()));
+            survey.may_have_missed_objects = true;
+        }
         let mut theirs: Vec<_> = answers
             .into_iter()
             .filter_map(|answer| survey.unless_failed(answer))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use assay_store::{Kind, Withdrawal};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, JOB, piece, until};
 
@@ -82,4 +83,40 @@ async fn of_two_laggards_among_four_one_withdraws_and_stays_out() {
         () = watching => {}
         () = async { writing.await; std::future::pending().await } => {}
     }
+}
+
+#[tokio::test]
+async fn a_laggard_does_not_delay_the_answer_that_a_part_is_not_saved() {
+    let cluster = Cluster::of(5);
+    cluster.hold_writes(4);
+    for seed in 0..8 {
+        // It has no time limit of its own, and a held request is given up only after 30 s.
+        let confirming = cluster.node(0).confirm(JOB, Kind::Input, piece(seed, PART_BYTES).name());
+        assert_eq!(timeout(Duration::from_secs(20), confirming).await, Ok(false));
+    }
+}
+
+#[tokio::test]
+async fn a_notary_that_is_slow_to_list_keeps_no_other_unready_and_nothing_is_confirmed_without_it() {
+    let mut cluster = maintained(4);
+    until(|| cluster.are_complete(0..4)).await;
+    cluster.hold_listings(3);
+    cluster.stop(0);
+    let mut keys = Vec::new();
+    for part in (0..8).map(|seed| piece(seed, PART_BYTES)) {
+        cluster.node(1).save(JOB, Kind::Input, &part).await.unwrap();
+        keys.push(Kind::Input.key(JOB, part.name().hash));
+    }
+    let key = *keys.iter().find(|&&key| cluster.holders(key) == [1, 2]).unwrap();
+    cluster.corrupt(2, key);
+    cluster.node(2).mark_corrupt(key, &std::fmt::Error);
+    assert!(!cluster.node(2).health().is_caught_up());
+    cluster.start(0);
+    cluster.maintain(0);
+    until(|| cluster.node(2).health().is_caught_up()).await;
+    assert!(cluster.holders(key).contains(&2) && !cluster.node(2).health().is_complete());
+    assert!(!cluster.node(0).health().is_caught_up(), "it has restarted, and must hear from all");
+    cluster.thaw(3);
+    cluster.world.held_requests.lock().unwrap().clear();
+    until(|| cluster.are_complete(0..4)).await;
 }
