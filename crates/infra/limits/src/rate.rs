@@ -208,7 +208,7 @@ impl RateLimiter {
     }
 
     /// All that has passed the limit so far, whoever has counted it.
-    pub(crate) fn paid_bytes(&self) -> u64 {
+    pub fn paid_bytes(&self) -> u64 {
         self.0.paid_bytes.load(Relaxed)
     }
 

@@ -1,7 +1,7 @@
 //! Finding a notary that is far slower than the others, so that it costs no more than a dead one.
 //!
-//! Each notary times its writes to the others. One that takes many times as long as like writes have taken meanwhile *lags*, and its
-//! writer complains to the receiver. A notary [withdraws](Withdrawal::Slow) while two complain of it. They then write to it last, as
+//! Each notary times its writes to the others, and theirs to it. One that takes many times as long as like writes have taken meanwhile
+//! *lags*, and the notary complains to the other end. A notary [withdraws](Withdrawal::Slow) while two complain of it. They then write to it last, as
 //! to a silent one. Its copies still count, and are still read. If all are slow, none lags. `journal/slow-notaries.md` has the
 //! measurements.
 
@@ -22,7 +22,17 @@ pub(crate) const LAG_FACTOR: u32 = 4;
 /// With one, the fault could be the writer's, or in the path between the two.
 const COMPLAINANTS_MIN: usize = 2;
 
-/// The times of this notary's writes to one other.
+/// A notary that is slow only to send misses no write, so nothing shows when it has recovered. It stays away for this many times its lag.
+const SENDER_ABSENCE_FACTOR: u32 = 20;
+
+/// What one notary is slow at, as another sees it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Complaint {
+    Taking,
+    Sending,
+}
+
+/// The times of the writes in one direction between this notary and one other.
 #[derive(Default)]
 pub(crate) struct WriteTimes(Mutex<Times>);
 
@@ -50,6 +60,7 @@ pub(crate) struct LagAnswer {
 /// What this notary holds against another that has withdrawn.
 #[derive(Clone, Copy)]
 struct Absence {
+    complaint: Complaint,
     since: Instant,
     least: Duration,
 }
@@ -106,8 +117,17 @@ impl Store {
     /// It never returns.
     pub(crate) async fn keep_finding_laggards(&self) {
         let mut absences = vec![None; self.peers.len()];
+        let mut sent_before = (Instant::now(), self.link.up.paid_bytes());
         loop {
             sleep(PING_EVERY).await;
+            if sent_before.0.elapsed() >= SUSPECT_AFTER {
+                let (since, before) = sent_before;
+                sent_before = (Instant::now(), self.link.up.paid_bytes());
+                let rate = (sent_before.1 - before) as f64 / since.elapsed().as_secs_f64();
+                if self.link.up.bytes_per_second().is_some_and(|limit| 2.0 * rate >= limit as f64) {
+                    *self.sent_fast_at.lock().unwrap() = Some(Instant::now());
+                }
+            }
             let mut peers = Vec::from_iter(self.peers.iter().zip(&mut absences));
             // Of several laggards the grid may have to keep some. All writers must choose the same, and go on doing so.
             peers.sort_by_key(|(peer, _)| peer.id());
@@ -128,12 +148,13 @@ impl Store {
         &self,
         peer: &PeerStore,
         absence: &mut Option<Absence>,
-        lag: Option<Duration>,
+        lag: Option<(Complaint, Duration)>,
         complains: bool,
     ) {
         let is_held = is_held(*absence);
         if complains || absence.is_some() {
-            let Ok(Ok(answer)) = timeout(SUSPECT_AFTER, peer.tell_of_lag(complains)).await else {
+            let complaint = lag.map(|it| it.0).or(absence.map(|it| it.complaint)).filter(|_| complains);
+            let Ok(Ok(answer)) = timeout(SUSPECT_AFTER, peer.tell_of_lag(complaint)).await else {
                 if !is_held {
                     *absence = None;
                 }
@@ -141,20 +162,27 @@ impl Store {
             };
             let has_recovered =
                 absence.is_some_and(|it| answer.is_caught_up && it.since.elapsed() > it.least);
-            let new = lag.map(|lag| Absence { since: Instant::now(), least: 2 * lag });
+            let new = lag.map(|(complaint, lag)| {
+                let times = if complaint == Complaint::Sending { SENDER_ABSENCE_FACTOR } else { 2 };
+                Absence { complaint, since: Instant::now(), least: times * lag }
+            });
             let stays = complains && answer.has_withdrawn && !has_recovered;
             *absence = absence.filter(|_| is_held).or(new).filter(|_| stays);
         }
         peer.presence.set_slow(absence.is_some());
     }
 
-    /// How long the oldest write to `peer` has taken, if that lags. Copies within the site are not compared with those that leave it.
-    fn lag_of(&self, peer: &PeerStore) -> Option<Duration> {
-        let (began, bytes) =
-            peer.write_times.oldest(peer.is_silent()).filter(|it| it.0.elapsed() > LAG_MIN)?;
+    fn lag_of(&self, peer: &PeerStore) -> Option<(Complaint, Duration)> {
+        let taking = self.lag_in(peer, |it| &it.write_times).map(|lag| (Complaint::Taking, lag));
+        taking.or(self.lag_in(peer, |it| &it.arrival_times).map(|lag| (Complaint::Sending, lag)))
+    }
+
+    /// How long the oldest write in one direction has taken, if that lags. Copies within the site are not compared with those that leave it.
+    fn lag_in(&self, peer: &PeerStore, times: fn(&PeerStore) -> &WriteTimes) -> Option<Duration> {
+        let (began, bytes) = times(peer).oldest(peer.is_silent()).filter(|it| it.0.elapsed() > LAG_MIN)?;
         let others = self.peers.iter().filter(|other| other.id() != peer.id());
         let like = others.filter(|other| (other.site == OWN_SITE) == (peer.site == OWN_SITE));
-        let mut expected = Vec::from_iter(like.filter_map(|other| other.write_times.expected(bytes, began)));
+        let mut expected = Vec::from_iter(like.filter_map(|other| times(other).expected(bytes, began)));
         expected.sort();
         let typical = *expected.get(expected.len() / 2)?;
         Some(began.elapsed()).filter(|&took| took > LAG_FACTOR * typical)
@@ -168,8 +196,10 @@ impl Store {
         at_work + usize::from(is_here) >= self.quorum().max(self.peers.len().div_ceil(2) + 1)
     }
 
-    /// Notes whether `peer` says that this notary lags.
-    pub(crate) fn hear_of_lag(&self, peer: &PeerStore, complains: bool) -> LagAnswer {
+    /// Notes whether `peer` says that this notary lags. One that has lately sent at half of its limit is busy, and its line is not slow.
+    pub(crate) fn hear_of_lag(&self, peer: &PeerStore, complaint: Option<Complaint>) -> LagAnswer {
+        let is_busy = self.sent_fast_at.lock().unwrap().is_some_and(|at| at.elapsed() < COMPLAINT_LASTS);
+        let complains = complaint.is_some_and(|it| it == Complaint::Taking || !is_busy);
         *peer.presence.complained_at.lock().unwrap() = complains.then(Instant::now);
         LagAnswer { has_withdrawn: self.slowness().is_some(), is_caught_up: self.health().is_caught_up() }
     }

@@ -35,7 +35,7 @@ use crate::{
     arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
-    laggards::{LagAnswer, WriteTimes},
+    laggards::{Complaint, LagAnswer, WriteTimes},
     params::{PING_EVERY, REDIAL_AFTER, SUSPECT_AFTER},
     presence::Presence,
     surplus::WitnessQuery,
@@ -63,6 +63,8 @@ pub(crate) struct PeerStore {
     /// Its writes to us.
     pub receiving: Sending,
     pub write_times: WriteTimes,
+    /// The times of its writes to us.
+    pub arrival_times: WriteTimes,
     peer: Peer,
     /// It is replaced when its connections are found dead.
     clients: watch::Sender<Client>,
@@ -88,6 +90,7 @@ impl PeerStore {
             sending: Sending::default(),
             receiving: Sending::default(),
             write_times: WriteTimes::default(),
+            arrival_times: WriteTimes::default(),
             peer,
             clients: watch::Sender::new(client),
             redialling: Mutex::default(),
@@ -273,8 +276,8 @@ impl PeerStore {
     }
 
     /// Says whether its writes [lag](crate::laggards). Like a ping, this waits for no turn.
-    pub async fn tell_of_lag(&self, lags: bool) -> Result<LagAnswer, Error> {
-        Ok(self.client().call(&self.peer, LAG, &lags, PONG_BYTES_MAX).await?)
+    pub async fn tell_of_lag(&self, complaint: Option<Complaint>) -> Result<LagAnswer, Error> {
+        Ok(self.client().call(&self.peer, LAG, &complaint, PONG_BYTES_MAX).await?)
     }
 
     /// Has later requests dial afresh. Whatever swallowed a ping may have dropped the other kept connections too.
@@ -348,7 +351,7 @@ impl PeerStore {
     }
 
     /// Has it pinged for as long as a request lasts, unless that is answered at once.
-    async fn keep_doubting(&self) -> Infallible {
+    pub async fn keep_doubting(&self) -> Infallible {
         loop {
             sleep(PING_EVERY).await;
             self.presence.doubt();

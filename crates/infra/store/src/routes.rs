@@ -42,7 +42,7 @@ use crate::{
     Error, Excerpt, Key, Store, Withdrawal,
     body::{IncomingObject, length},
     holdings::{self, HoldingsQuery},
-    laggards::LagAnswer,
+    laggards::{Complaint, LagAnswer},
     peer::PeerStore,
     surplus::WitnessQuery,
     wire::{
@@ -97,11 +97,15 @@ async fn write(
     key: Key,
     request: Request,
 ) -> Result<(), Error> {
-    let (bytes, _write) = (length(request.headers())?, store.peer(caller.id)?.receiving.begin(key));
-    let body =
-        Body::from_stream(store.peer(caller.id)?.link.down.pace(request.into_body().into_data_stream()));
+    let (bytes, peer) = (length(request.headers())?, store.peer(caller.id)?);
+    let (_write, timed) = (peer.receiving.begin(key), peer.arrival_times.begin(bytes));
+    let body = Body::from_stream(peer.link.down.pace(request.into_body().into_data_stream()));
     let incoming = IncomingObject::new(bytes, body);
-    let outcome = store.volume.put(key, incoming.object(key)).await;
+    // Only pings can tell a writer that has paused from one that is slow.
+    let outcome = tokio::select! {
+        outcome = store.volume.put(key, incoming.object(key)) => outcome.map(|()| timed.finish()),
+        never = peer.keep_doubting() => match never {},
+    };
     // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
     incoming.skip_the_rest().await;
     outcome
@@ -201,9 +205,9 @@ async fn failed_reads(
 async fn lag(
     State(store): State<Arc<Store>>,
     caller: Caller,
-    Postcard(lags): Postcard<bool>,
+    Postcard(complaint): Postcard<Option<Complaint>>,
 ) -> Result<Postcard<LagAnswer>, Error> {
-    Ok(Postcard(store.hear_of_lag(store.peer(caller.id)?, lags)))
+    Ok(Postcard(store.hear_of_lag(store.peer(caller.id)?, complaint)))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

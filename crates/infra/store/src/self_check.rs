@@ -60,7 +60,7 @@ pub enum Withdrawal {
     OtherIncarnation(Incarnation),
     /// It would hold up whatever it took part in. The other notaries still read its copies, and it goes on fetching its share.
     #[error(
-        "withdrawn, because it takes in copies far more slowly than the other notaries: check its line and its disk"
+        "withdrawn, because it takes in or sends copies far more slowly than the other notaries: check its line and its disk"
     )]
     Slow,
 }

@@ -91,6 +91,8 @@ pub struct Store {
     pub(crate) read_misses: Mutex<BTreeSet<Key>>,
     /// Copies to and from other sites keep within it. It has no limit until the notary sets one, for all its traffic.
     pub link: Link,
+    /// When it last sent at half of the link's limit, or more.
+    pub(crate) sent_fast_at: Mutex<Option<tokio::time::Instant>>,
     confirmations: Semaphore,
     hedges: Hedges,
 }
@@ -191,6 +193,7 @@ impl Store {
             withdrawal: watch::Sender::new(None),
             trailing: TrailingCopies::new(),
             read_misses: Mutex::default(),
+            sent_fast_at: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_AT_ONCE),
             hedges: Hedges::new(),
             link: Link::default(),

@@ -19,11 +19,12 @@ use assay_protocol::{Fate, Finalization, Peer};
 use assay_store::{Error, Key, Kind, LedgerQueries, Needed, Store};
 use axum::{
     Router,
+    body::Body,
     extract::Request,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use tempfile::TempDir;
 use tokio::{sync::oneshot, task::JoinHandle};
 use tower::ServiceExt;
@@ -71,6 +72,8 @@ pub struct World {
     pub pings: Mutex<BTreeSet<(NodeId, usize)>>,
     /// Who cannot connect to whom.
     pub blocked: Mutex<BTreeSet<(NodeId, usize)>>,
+    /// Whose requests arrive at once, and their objects never.
+    pub slow_senders: Mutex<BTreeSet<NodeId>>,
     /// The requests that have reached frozen nodes. Their bodies are not read.
     pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
@@ -125,7 +128,10 @@ impl World {
         peer
     }
 
-    async fn route(self: Arc<Self>, at: usize, caller: Caller, request: Request) -> Response {
+    async fn route(self: Arc<Self>, at: usize, caller: Caller, mut request: Request) -> Response {
+        if request.method() == "PUT" && self.slow_senders.lock().unwrap().contains(&caller.id) {
+            request = request.map(|body| Body::from_stream(stream::pending().chain(body.into_data_stream())));
+        }
         self.requests.fetch_add(1, Relaxed);
         self.connections.lock().unwrap().insert(caller.address);
         if request.uri().path() == "/store/ping" {

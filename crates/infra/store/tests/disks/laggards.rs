@@ -120,3 +120,15 @@ async fn a_notary_that_is_slow_to_list_keeps_no_other_unready_and_nothing_is_con
     cluster.world.held_requests.lock().unwrap().clear();
     until(|| cluster.are_complete(0..4)).await;
 }
+
+#[tokio::test]
+async fn a_notary_that_is_slow_only_to_send_withdraws() {
+    let (cluster, part) = (maintained(3), piece(u64::MAX, 20_000));
+    cluster.world.slow_senders.lock().unwrap().insert(cluster.ids[2]);
+    tokio::select! {
+        () = keep_writing(&cluster) => {}
+        saved = cluster.node(2).save(JOB, Kind::Result, &part) => panic!("it never withdrew: {saved:?}"),
+        () = until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)) => {}
+    }
+    assert!((0..2).all(|at| cluster.node(at).withdrawal().is_none()));
+}
