@@ -1,9 +1,9 @@
 //! Servers that share one link by need.
 //!
-//! Each has an even *share*, which it may use without asking. One of them is also the [`Lender`]. A server that is at work tells it
-//! once a period what it has used, and borrows for the next period from what all have left unused. So together they keep to the
-//! link, over any time longer than a few periods, and without a lender they have their shares. `journal/full-link.md` has the
-//! alternatives.
+//! Each has an even *share*, which it may use without asking. Two of them are also [`Lender`]s. A server that is at work tells each
+//! once a period what it has used, and borrows for the next period from what all have left unused. It takes the first lender's loan, or
+//! while that lender is late, the larger one. Each hears of all that is used, so together the servers keep to the link, over any time
+//! longer than a few periods. Without a lender they have their shares. `journal/full-link.md` has the alternatives.
 
 use std::{pin::pin, sync::Mutex};
 
@@ -54,14 +54,33 @@ impl Lender {
 }
 
 impl Link {
-    /// Borrows for ever, on top of the limits that are set. `ask` reaches the lender, or gives `None`.
-    pub async fn keep_borrowing<F: Future<Output = Option<Loan>>>(&self, ask: impl Fn(LoanRequest) -> F) {
-        let ways = [&self.up, &self.down];
-        let set_loan = |loan: Loan| {
-            for (way, bytes) in ways.into_iter().zip(loan) {
-                way.set_borrowed_bytes_per_second((bytes as f64 / LOAN_PERIOD.as_secs_f64()) as u64);
-            }
+    /// Borrows for ever, on top of the limits that are set. `ask` reaches lender 0 or 1, or gives `None`.
+    pub async fn keep_borrowing<F: Future<Output = Option<Loan>>>(
+        &self,
+        ask: impl Fn(usize, LoanRequest) -> F,
+    ) {
+        let (ask, loans) = (&ask, &Mutex::new([(Loan::default(), false); 2]));
+        let from = |lender: usize| {
+            let set_loan = move |loan, is_late| {
+                let mut loans = loans.lock().unwrap();
+                loans[lender] = (loan, is_late);
+                let [(first, is_first_late), (second, _)] = *loans;
+                for (way, limiter) in [&self.up, &self.down].into_iter().enumerate() {
+                    let bytes = if is_first_late { first[way].max(second[way]) } else { first[way] };
+                    limiter.set_borrowed_bytes_per_second((bytes as f64 / LOAN_PERIOD.as_secs_f64()) as u64);
+                }
+            };
+            self.keep_borrowing_from(move |request| ask(lender, request), set_loan)
         };
+        tokio::join!(from(0), from(1));
+    }
+
+    async fn keep_borrowing_from<F: Future<Output = Option<Loan>>>(
+        &self,
+        ask: impl Fn(LoanRequest) -> F,
+        set_loan: impl Fn(Loan, bool),
+    ) {
+        let ways = [&self.up, &self.down];
         let (mut loan, mut paid_bytes) = (Loan::default(), ways.map(|way| way.paid_bytes()));
         loop {
             sleep(LOAN_PERIOD).await;
@@ -79,15 +98,15 @@ impl Link {
                 continue;
             }
             let mut asking = pin!(ask(request));
-            let answer = match timeout(LOAN_PERIOD, &mut asking).await {
-                Ok(answer) => answer,
+            let (answer, is_late) = match timeout(LOAN_PERIOD, &mut asking).await {
+                Ok(answer) => (answer, answer.is_none()),
                 Err(_) => {
-                    set_loan(Loan::default());
-                    asking.await
+                    set_loan(Loan::default(), true);
+                    (asking.await, true)
                 }
             };
             loan = answer.unwrap_or_default();
-            set_loan(loan);
+            set_loan(loan, is_late);
         }
     }
 }
@@ -100,22 +119,25 @@ mod tests {
 
     const LINK: u64 = 12_000_000;
 
-    /// The share of the link that `servers` use together in 20 s, if `busy` of them send all that they may.
-    async fn share_used(servers: u64, busy: u64, answers: u32) -> f64 {
+    /// The share of the link that `servers` use together in 20 s, if `busy` of them send all that they may. Each lender freezes after so
+    /// many periods.
+    async fn share_used(servers: u64, busy: u64, answers: [u32; 2]) -> f64 {
         let (lender, mut tasks, mut links) =
-            (Arc::new(Lender::new(LINK)), tokio::task::JoinSet::new(), vec![]);
-        let frozen_at = tokio::time::Instant::now() + answers * LOAN_PERIOD;
-        for _ in 0..busy {
+            (Arc::new([LINK; 2].map(Lender::new)), tokio::task::JoinSet::new(), vec![]);
+        let frozen_at = answers.map(|answers| tokio::time::Instant::now() + answers * LOAN_PERIOD);
+        for server in 0..busy {
             let (link, lender) = (Link::default(), lender.clone());
             link.up.set_bytes_per_second(Some(LINK / servers));
             links.push(link.clone());
             tasks.spawn(async move {
                 let lender = &lender;
-                let ask = |request| async move {
-                    if tokio::time::Instant::now() > frozen_at {
+                let ask = |at: usize, request| async move {
+                    // The lenders hear the servers in different orders.
+                    sleep(Duration::from_millis(at as u64 * (server * 7 % 20))).await;
+                    if tokio::time::Instant::now() > frozen_at[at] {
                         pending().await
                     } else {
-                        Some(lender.lend(request))
+                        Some(lender[at].lend(request))
                     }
                 };
                 tokio::join!(link.keep_borrowing(ask), link.up.take(usize::MAX))
@@ -128,14 +150,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn any_number_of_busy_servers_fill_the_link_and_keep_to_it() {
         for (servers, busy) in [(3, 1), (3, 3), (10, 4), (48, 1), (48, 20), (48, 48)] {
-            let used = share_used(servers, busy, 1000).await;
-            assert!((0.97..1.02).contains(&used), "{busy} of {servers}: {used}");
+            for answers in [[1000, 1000], [10, 1000], [1000, 10]] {
+                let used = share_used(servers, busy, answers).await;
+                assert!((0.97..1.02).contains(&used), "{busy} of {servers}, {answers:?}: {used}");
+            }
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_loan_ends_when_the_lender_freezes() {
-        let used = share_used(10, 1, 10).await;
+    async fn a_loan_ends_when_both_lenders_freeze() {
+        let used = share_used(10, 1, [10, 10]).await;
         assert!((0.1..0.17).contains(&used), "{used}");
     }
 }

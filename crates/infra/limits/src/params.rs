@@ -12,7 +12,7 @@ pub(crate) const DEFICIT_MAX: Duration = Duration::from_secs(120);
 pub(crate) const LINE_DEFICIT_MAX: Duration = Duration::from_millis(250);
 /// The period over which [`spare_bytes`](crate::RateLimiter::spare_bytes) holds the wire against the limit.
 pub(crate) const AVERAGING_PERIOD: Duration = Duration::from_secs(10);
-/// How long a loan of a shared link lasts. Each server that is at work sends the lender one request in this time.
+/// How long a loan of a shared link lasts. Each server that is at work sends each lender one request in this time.
 pub(crate) const LOAN_PERIOD: Duration = Duration::from_millis(100);
 
 const _: () = {

@@ -1,7 +1,7 @@
 //! Sharing a site's link with its other notaries, by need.
 //!
-//! The first of them that is not silent is the [`Lender`]. `assay init` gives them even shares, so it takes the site's link to be its own
-//! limit times their number.
+//! The first and the last of them that are not silent are the [`Lender`]s. `assay init` gives them even shares, so each takes the site's
+//! link to be its own limit times their number.
 
 use std::{sync::Arc, time::Duration};
 
@@ -57,15 +57,16 @@ impl SiteLink {
 
     /// It never returns.
     pub async fn keep_borrowing(self: Arc<Self>) {
-        self.store.link.keep_borrowing(|request| self.borrow(request)).await;
+        self.store.link.keep_borrowing(|which, request| self.borrow(which, request)).await;
     }
 
-    async fn borrow(&self, request: LoanRequest) -> Option<Loan> {
+    async fn borrow(&self, which: usize, request: LoanRequest) -> Option<Loan> {
         if self.store.format() < FIRST_FORMAT {
             return None;
         }
         let missed = self.store.missed();
-        let lender = self.notaries.iter().find(|peer| !missed.contains(&peer.id))?;
+        let mut answering = self.notaries.iter().filter(|peer| !missed.contains(&peer.id));
+        let lender = [answering.next(), answering.next_back()][which]?;
         if lender.id == self.me {
             return Some(self.lender.lend(request));
         }
