@@ -8,7 +8,7 @@ mod proven_inputs;
 mod publish;
 mod seal;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
@@ -23,7 +23,8 @@ const TABLES_AT_ONCE: usize = 16;
 #[async_trait]
 impl NotaryService for Notary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
-        let finding = match attempt.assignment().kind {
+        let (kind, began) = (attempt.assignment().kind, Instant::now());
+        let finding = match kind {
             AttemptKind::Adjudicate => self.adjudicate(attempt).await,
             AttemptKind::SpotCheck => self.spot_check(attempt).await,
             AttemptKind::Seal => self.seal(attempt).await,
@@ -31,6 +32,7 @@ impl NotaryService for Notary {
             AttemptKind::Publish => self.publish(attempt.assignment()).await,
             other => Err(Error::Invalid(format!("{other:?} is not a notary's own kind of attempt"))),
         };
+        tracing::debug!(?kind, ms = began.elapsed().as_millis(), "an attempt has ended");
         match finding {
             Err(Error::OutputsLost(tasks)) => {
                 let job = attempt.assignment().job;

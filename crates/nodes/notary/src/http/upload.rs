@@ -83,7 +83,9 @@ pub async fn part(
     let ReceivedPiece { job, draft, piece, arrived, _permits } =
         receive(&api, capability, name.0, body).await?;
     let ack = api.notary.take_part(job, &draft, piece, wanted.contents).await?;
-    Ok(([(SAVING_MS, arrived.elapsed().as_millis().to_string())], Json(ack)))
+    let ms = arrived.elapsed().as_millis();
+    tracing::debug!(ms, "a part is saved");
+    Ok(([(SAVING_MS, ms.to_string())], Json(ack)))
 }
 
 pub async fn attachment(
