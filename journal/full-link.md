@@ -3,7 +3,7 @@
 - **Problem.** Parts of full size used 38% of a site's link. The first user's upload would take 16 hours in the simulator, where the link needs 5.6.
 - **Decision.** A site's notaries borrow the shares that the others leave ([`lending`](../crates/infra/limits/src/lending.rs)). The client's window widens until parts queue ([`upload_window`](../crates/core/fetch/src/upload_window.rs)), and a part goes to the owner that has fewer under way.
 - **Result.** 86% of the link over a 48 s upload, where headers allow 96%. By the kernel's count the link is full from the tenth second to the end.
-- **Status.** Current. Borrowing begins once format 8 is active.
+- **Status.** Current. Borrowing begins once format 8 is active. [A later run](upload-past-slow-notaries.md) added a second lender, and a rule to the window.
 
 ## How we knew
 Each notary was held to an even share of the link. A part of 64 MiB then took over the 4 s within which the client called a save quick, so it kept four parts in flight, and four parts keep at most four shares busy.

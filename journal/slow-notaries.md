@@ -3,7 +3,7 @@
 - **Problem.** One of eight notaries at a tenth of its line made a job 4.5 times as long, and a dead one 1.1 times. Three eighths of all saves waited for its copy, and it kept its part of the reads and seals.
 - **Decision.** Notaries compare the times of their writes to each other ([`laggards`](../crates/infra/store/src/laggards.rs)). One of which two complain [withdraws](withdrawal.md), so clients, workers and the scheduler see a death, which they already handle. The other notaries write to it last, and still read and count its copies.
 - **Result.** 1.2 times as long, with a third or a tenth of its line.
-- **Status.** Current. It does not notice a slow processor, or a line that is slow only outwards. For those, [the last seals get rivals](#rivals-for-the-last-seals).
+- **Status.** Current. It also notices [a line that is slow only outwards](#slow-only-outwards). For a slow processor, [the last seals get rivals](#rivals-for-the-last-seals).
 
 ## Measurements
 Eight notaries with a line of 8 Mbit/s each, 16 workers on 100/20, and 400 Mbases of natural reads. `tc` slows both directions of one notary's port, with 200 ms of buffer. Every job gave the reference's root.
@@ -23,7 +23,7 @@ Only the slowed notary ever withdrew. It did so 22 to 32 s after a fault in the 
 
 **The calm job has become 5% slower.** We suspect the new window, which keeps fewer small parts in flight than the old one did, so that a notary with a line of its own is sometimes idle. That was not tested by itself.
 
-Not measured: a slow disk, and the slowest saves and seals.
+Not measured: a slow disk.
 
 ## Options
 Only the last was built.
@@ -43,6 +43,34 @@ Only the last was built.
 - What makes an object saved has not changed: the same number of synced copies, at two sites. Where the laggard is the only other site that answers, a save waits for it.
 
 It returns once it has caught up with what it missed, which a line that is still slow does not do while the writes go on. After ten minutes it is tried again in any case.
+
+## Slow only outwards
+Such a notary takes parts and copies as fast as any, and then holds up their saves. So notaries also time the writes that they receive, and complain of a sender by the same rule.
+
+- A sender that has lately used half of its declared link ignores that complaint. It is only busier than the others. One that has no declared link cannot tell.
+- A receiver pings the sender of a long write, so that a pause shows as silence.
+- It misses no write, so it would be back at once. It stays away for twenty times its lag, which is 90 s or more, and is then tried again.
+
+These are the grid and the job above, with grouped reads, one run each, three grids at once on three cores of a very busy machine. The fault comes in the upload's first seconds. The times of saves and seals are the notaries' own, and with 88 and 74 of them the slowest 1% is the slowest one.
+
+| | Before: seconds for the job (and its upload), release build | Now, development build | Saves: median, slowest 1% | Seals: the same |
+|---|---|---|---|---|
+| Calm | 41 (22) | 48 (30) | 2.2 s, 7.7 s | 4.6 s, 8.6 s |
+| One is killed | | 54 (36) | 1.9 s, 8.3 s | 5.5 s, 10.6 s |
+| One sends at a tenth of its line | Stopped at 204 (124) | 69 (42) | 2.3 s, 9.4 s | 9.9 s, 20.7 s |
+| One is stopped for 95 ms in every 100 | 40 (22) | | | |
+
+That is 1.44 times the calm job, where it was over 5. **The aim of 1.3 is missed** in so short a job, of which the time to notice is a large part. The notary that was mostly stopped withdrew even before this change, since its writes lagged.
+Side by side, the development builds took 35 and 40 s for the calm job before, and 38 and 37 s now.
+
+## A slow list kept the others unready
+On 40 real notaries, one was cut to 5 Mbit/s while another lost power. Then 24 said "checking which copies it lacks", and one of them added that another had not answered within 30 s.
+A notary that restarts makes all others survey their disks, and a survey waited for the list of every notary that was not silent.
+
+A survey that keeps its notary unready now [goes without a last list that lags](../crates/infra/store/src/late_lists.rs), as it does without a silent notary's. It then confirms nothing and calls nothing lost. A notary that has not caught up since it started still waits for all.
+A test with a held list shows it. On one machine the same faults did not bring the message about, perhaps since the lists were short.
+
+Being unready stops no transfer. So this does not explain why the input's way out to workers fell to 15 to 50% of the link in that run. That was not reproduced. A slow [lender](upload-past-slow-notaries.md) would do it.
 
 ## Rivals for the last seals
 A notary that is slow and does not withdraw gets no more seals than another has. So it costs little until the end, when it still has those. Once no read is queued, a seal now [gets a rival](../crates/core/scheduler/src/policy/redo/notaries.rs)
