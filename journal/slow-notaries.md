@@ -47,7 +47,8 @@ It returns once it has caught up with what it missed, which a line that is still
 ## Slow only outwards
 Such a notary takes parts and copies as fast as any, and then holds up their saves. So notaries also time the writes that they receive, and complain of a sender by the same rule.
 
-- A sender that has lately used half of its declared link ignores that complaint. It is only busier than the others. One that has no declared link cannot tell.
+- A notary that has lately used half of its declared link in one direction ignores complaints about that direction. It is only busier than the others. One that has no declared link cannot tell.
+  At first that held only for sending. Then, just after one notary had been paused for 9 s, a healthy one withdrew for 6 s, which we put down to its queue of incoming copies.
 - A receiver pings the sender of a long write, so that a pause shows as silence.
 - It misses no write, so it would be back at once. It stays away for twenty times its lag, which is 90 s or more, and is then tried again.
 
@@ -61,6 +62,7 @@ These are the grid and the job above, with grouped reads, one run each, three gr
 | One is stopped for 95 ms in every 100 | 40 (22) | | | |
 
 That is 1.44 times the calm job, where it was over 5. **The aim of 1.3 is missed** in so short a job, of which the time to notice is a large part. The notary that was mostly stopped withdrew even before this change, since its writes lagged.
+A second run of the slow sender took 69 s too. Beside it, one that was stopped for 90 ms in every 100 withdrew, and the job took 59 s, with a slowest save of 27 s and seal of 12 s.
 Side by side, the development builds took 35 and 40 s for the calm job before, and 38 and 37 s now.
 
 ## A slow list kept the others unready

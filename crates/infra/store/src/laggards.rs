@@ -117,17 +117,8 @@ impl Store {
     /// It never returns.
     pub(crate) async fn keep_finding_laggards(&self) {
         let mut absences = vec![None; self.peers.len()];
-        let mut sent_before = (Instant::now(), self.link.up.paid_bytes());
         loop {
             sleep(PING_EVERY).await;
-            if sent_before.0.elapsed() >= SUSPECT_AFTER {
-                let (since, before) = sent_before;
-                sent_before = (Instant::now(), self.link.up.paid_bytes());
-                let rate = (sent_before.1 - before) as f64 / since.elapsed().as_secs_f64();
-                if self.link.up.bytes_per_second().is_some_and(|limit| 2.0 * rate >= limit as f64) {
-                    *self.sent_fast_at.lock().unwrap() = Some(Instant::now());
-                }
-            }
             let mut peers = Vec::from_iter(self.peers.iter().zip(&mut absences));
             // Of several laggards the grid may have to keep some. All writers must choose the same, and go on doing so.
             peers.sort_by_key(|(peer, _)| peer.id());
@@ -140,6 +131,21 @@ impl Store {
                 self.judge(peer, absence, lag, complains)
             });
             join_all(Vec::from_iter(verdicts)).await;
+        }
+    }
+
+    /// Notes when each direction of the link passes half of its limit or more. It never returns.
+    pub(crate) async fn keep_noting_when_busy(&self) {
+        let ways = [(Complaint::Taking, &self.link.down), (Complaint::Sending, &self.link.up)];
+        loop {
+            let (since, before) = (Instant::now(), ways.map(|(_, way)| way.paid_bytes()));
+            sleep(SUSPECT_AFTER).await;
+            for ((complaint, way), before) in ways.into_iter().zip(before) {
+                let rate = way.paid_bytes().saturating_sub(before) as f64 / since.elapsed().as_secs_f64();
+                if way.bytes_per_second().is_some_and(|limit| 2.0 * rate >= limit as f64) {
+                    self.busy_at.lock().unwrap()[complaint as usize] = Some(Instant::now());
+                }
+            }
         }
     }
 
@@ -196,10 +202,11 @@ impl Store {
         at_work + usize::from(is_here) >= self.quorum().max(self.peers.len().div_ceil(2) + 1)
     }
 
-    /// Notes whether `peer` says that this notary lags. One that has lately sent at half of its limit is busy, and its line is not slow.
+    /// Notes whether `peer` says that this notary lags. One that has lately used half of its limit in that direction is only busy.
     pub(crate) fn hear_of_lag(&self, peer: &PeerStore, complaint: Option<Complaint>) -> LagAnswer {
-        let is_busy = self.sent_fast_at.lock().unwrap().is_some_and(|at| at.elapsed() < COMPLAINT_LASTS);
-        let complains = complaint.is_some_and(|it| it == Complaint::Taking || !is_busy);
+        let busy_at = *self.busy_at.lock().unwrap();
+        let complains =
+            complaint.is_some_and(|it| busy_at[it as usize].is_none_or(|at| at.elapsed() >= COMPLAINT_LASTS));
         *peer.presence.complained_at.lock().unwrap() = complains.then(Instant::now);
         LagAnswer { has_withdrawn: self.slowness().is_some(), is_caught_up: self.health().is_caught_up() }
     }

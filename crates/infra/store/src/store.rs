@@ -91,8 +91,8 @@ pub struct Store {
     pub(crate) read_misses: Mutex<BTreeSet<Key>>,
     /// Copies to and from other sites keep within it. It has no limit until the notary sets one, for all its traffic.
     pub link: Link,
-    /// When it last sent at half of the link's limit, or more.
-    pub(crate) sent_fast_at: Mutex<Option<tokio::time::Instant>>,
+    /// When it last used half of the link's limit, in the direction of each kind of complaint.
+    pub(crate) busy_at: Mutex<[Option<tokio::time::Instant>; 2]>,
     confirmations: Semaphore,
     hedges: Hedges,
 }
@@ -193,7 +193,7 @@ impl Store {
             withdrawal: watch::Sender::new(None),
             trailing: TrailingCopies::new(),
             read_misses: Mutex::default(),
-            sent_fast_at: Mutex::default(),
+            busy_at: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_AT_ONCE),
             hedges: Hedges::new(),
             link: Link::default(),
@@ -205,6 +205,7 @@ impl Store {
         tokio::join!(
             self.keep_watching(),
             self.keep_finding_laggards(),
+            self.keep_noting_when_busy(),
             self.keep_probing_bucket(),
             self.keep_repairing(ledger),
             self.keep_scrubbing(),

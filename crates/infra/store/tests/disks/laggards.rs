@@ -132,3 +132,20 @@ async fn a_notary_that_is_slow_only_to_send_withdraws() {
     }
     assert!((0..2).all(|at| cluster.node(at).withdrawal().is_none()));
 }
+
+#[tokio::test]
+async fn a_notary_that_fills_its_link_is_busy_and_does_not_withdraw() {
+    let cluster = maintained(3);
+    let down = &cluster.node(2).link.down;
+    down.set_bytes_per_second(Some(1 << 20));
+    cluster.hold_writes(2);
+    tokio::select! {
+        () = keep_writing(&cluster) => {}
+        () = down.take(12 << 20) => {}
+        () = until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)) => panic!("it withdrew"),
+    }
+    tokio::select! {
+        () = keep_writing(&cluster) => {}
+        () = until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)) => {}
+    }
+}
