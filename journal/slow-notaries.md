@@ -72,7 +72,7 @@ A notary that restarts makes all others survey their disks, and a survey waited 
 A survey that keeps its notary unready now [goes without a last list that lags](../crates/infra/store/src/late_lists.rs), as it does without a silent notary's. It then confirms nothing and calls nothing lost. A notary that has not caught up since it started still waits for all.
 A test with a held list shows it. On one machine the same faults did not bring the message about, perhaps since the lists were short.
 
-Being unready stops no transfer. So this does not explain why the input's way out to workers fell to 15 to 50% of the link in that run. That was not reproduced. A slow [lender](upload-past-slow-notaries.md) would do it.
+Being unready stops no transfer. So this does not explain why the input's way out to workers fell to 15 to 50% of the link in that run. That came from [the workers' governors](bugs/governor-with-one-server.md).
 
 ## Rivals for the last seals
 A notary that is slow and does not withdraw gets no more seals than another has. So it costs little until the end, when it still has those. Once no read is queued, a seal now [gets a rival](../crates/core/scheduler/src/policy/redo/notaries.rs)
