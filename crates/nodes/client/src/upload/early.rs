@@ -35,6 +35,8 @@ pub(crate) struct SavedParts {
     untold_and_bytes: Mutex<(Vec<SignedAck>, SavedSizes)>,
     /// The plain parts that have been cut, if they may wait to be grouped.
     pub cut_bytes: Arc<AtomicU64>,
+    /// As much of that as has left the grouper, which is what the progress bar shows.
+    pub sent_bytes: Arc<AtomicU64>,
 }
 
 impl SavedParts {
@@ -142,11 +144,13 @@ impl EarlyWork<'_> {
     }
 
     fn result_in_s(&self, elapsed: Duration) -> Option<u64> {
-        let (saved, sources) =
+        let (saved, sources): (_, u64) =
             (self.saved.untold_and_bytes.lock().unwrap().1, self.sources.unwrap_or(1).into());
-        let of_files = self.progress.length().map(|all| self.progress.position() as f64 / all as f64);
-        let declared = |bases| (4 * saved.unpacked_bytes * sources) as f64 / bases as f64;
-        saved.result_in_s(elapsed, of_files.or(self.declared_bases.map(declared))?, sources, self.fleet)
+        let sent_bytes = self.saved.sent_bytes.load(Relaxed) as f64;
+        let of_files =
+            self.progress.length().map(|all| sent_bytes * all as f64 / self.progress.position() as f64);
+        let unpacked_bytes = of_files.or(self.declared_bases.map(|bases| (bases / 4 / sources) as f64))?;
+        saved.result_in_s(elapsed, saved.unpacked_bytes as f64 / unpacked_bytes, sources, self.fleet)
     }
 
     /// Tells the coordinators of the next parts, and returns whether they have answered, and there are more.

@@ -139,7 +139,8 @@ impl Uploader {
             room,
         };
         let ((sender, parts), (to_record, recording)) = (mpsc::channel(1), mpsc::unbounded_channel());
-        let (progress, (sent_bytes, told)) = (self.progress.clone(), <(Arc<AtomicU64>, _)>::default());
+        let (progress, sent_bytes, told) =
+            (self.progress.clone(), self.saved.sent_bytes.clone(), Default::default());
         let (latest_rates, rates) = watch::channel(rates_of(fleet, self.source.1));
         let outlet = ToUploader {
             parts: sender,
