@@ -19,6 +19,7 @@ pub(crate) mod note;
 
 use std::time::Duration;
 
+use assay_commitment::NodeId;
 use assay_dataflow::{Budget, TaskId};
 use assay_ledger::{AccountId, Job, Ledger, OutputStatus};
 use assay_protocol::{AttemptId, AttemptKind, FailureKind};
@@ -141,14 +142,23 @@ fn take_next_step(state: &mut State, ledger: &Ledger, job: &Job) {
         }
     }
     if step >= 3 && !full.is_empty() {
-        full.into_iter().for_each(|notary| eviction::make_room(state, ledger, notary, job.id, u64::MAX));
+        full.iter().for_each(|&notary| eviction::make_room(state, ledger, notary, job.id, u64::MAX));
         for mappers in passes::divisible_stages(job) {
-            if let Some(half) = passes::half(state, job, mappers) {
+            if let Some(half) =
+                passes::half(state, job, mappers).filter(|_| may_halving_help(state, job, mappers, &full))
+            {
                 step::passes::begin(state, job, mappers, half);
             }
         }
     }
     note_soon(state);
+}
+
+/// A narrower pass shrinks only the mappers' outputs. That is no use if nobody needs those, and the `full` notaries have none.
+fn may_halving_help(state: &State, job: &Job, mappers: u8, full: &[NodeId]) -> bool {
+    let mut reducers = job.pipeline.consumers(TaskId::new(mappers, 0));
+    reducers.any(|it| !job.task(it).proven && !state.task(job.id, it).is_held)
+        || full.iter().filter_map(|&it| state.fleet.get(it)).any(|it| it.held_bytes_of(job.id, mappers) > 0)
 }
 
 fn is_anything_queued(state: &State, job: &Job) -> bool {

@@ -140,3 +140,15 @@ fn mappers_that_fit_on_a_few_disks_only_are_narrowed_for_the_others() {
     grid.run_for(MINUTE);
     assert_eq!(grid.activity().jobs[&job].stages[0].held, 20);
 }
+
+#[test]
+fn a_shuffle_that_is_done_is_not_cut_into_passes_while_the_notaries_are_full() {
+    let mut grid = grid(10);
+    let job = grid.submit(job(1e8, 8, 8));
+    wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
+    grid.set_store_fault(Some(FailureKind::DiskFull));
+    grid.run_for(15 * MINUTE);
+    grid.set_store_fault(None);
+    finish(&mut grid, job);
+    assert_eq!(attempts(&grid, job, 0, AttemptKind::Restore).len(), 0);
+}
