@@ -72,6 +72,10 @@ A tenth of `tidewater-1g` ended with ten minutes in which a few seals got nothin
 
 Together they took seeds 1 and 2 from 22,608 and 22,547 s to 21,975 and 22,596, and seed 3 takes 21,737. [The upload's window](full-link.md#the-window) gained about 100 s of that.
 
+## Graph tasks that wait for a core
+In a real run of 2 TB on workers of one core, notaries ran 460 graph tasks in 40 s. Those tasks had waited a mean of 20 s for a core, and computed for 2. By our reading they ran late behind other reducers, and a late member's rival is a notary's.
+A member's clock now stands still while earlier reducers or their members have all of its worker's cores. That has run only in the simulator.
+
 ## What failed, and wrong guesses
 - **Pacing without [copies of the input](split-copies.md) is a loss under heavy churn.** Later reducers need every mapper again, and the link cannot make them
   as fast as they go. `miniature` with 30 fleets an hour took 746 s, against 403 before and 268 with the copies. The two landed together.

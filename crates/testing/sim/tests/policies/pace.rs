@@ -112,3 +112,13 @@ fn reducers_are_spread_over_an_idle_fleet() {
         .for_each(|it| *given.entry(it.who).or_default() += 1);
     assert!(given.values().all(|&reducers| reducers <= 3), "{given:?}");
 }
+
+/// On real workers of one core, notaries ran a third of the first graph tasks.
+#[test]
+fn graph_tasks_that_wait_for_their_workers_only_core_stay_there() {
+    let mut grid = grid_of(12, MachineModel { cores: 1, ..MachineModel::HOME.with_links_times(50.0) });
+    let mut model = tidewater_job(2e10, 12, 24, 240).with_audit_rate(0.0).sealed_jointly();
+    model.stages[1].run_cpu_s = 24.0 * 30.0;
+    let job = run(&mut grid, model);
+    assert_eq!(attempts(&grid, job, 2, AttemptKind::Adjudicate).len(), 0);
+}

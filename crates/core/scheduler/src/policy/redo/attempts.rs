@@ -157,7 +157,9 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState)
 /// holder, so its clock is paused. It is not reset: in a job that mostly computes, each short burst of transfers would then
 /// give a staller its whole time again.
 pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &AttemptState) -> Duration {
-    if attempt.kind == AttemptKind::Audit && waits_for_a_core(state, job, attempt) {
+    if attempt.kind == AttemptKind::Audit && waits_for_a_core(state, job, attempt)
+        || is_member_in_a_queue(state, job, attempt)
+    {
         return state.now;
     }
     let reads_the_store = job.pipeline.producer_stage(attempt.task.stage).is_none()
@@ -181,6 +183,21 @@ fn waits_for_a_core(state: &State, job: &Job, attempt: &AttemptState) -> bool {
     };
     let mut ahead = worker.attempts.range(..attempt.id).map(|id| &state.attempts[id]).filter(is_timed);
     ahead.nth(worker.credible_cores().saturating_sub(1) as usize).is_some()
+}
+
+/// Whether a joint seal's member waits while its worker's cores run earlier reducers, or their members. Its rival would be a notary's too.
+/// Those that are late do not count, so a staller gains only the time of the attempts that it had already.
+fn is_member_in_a_queue(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let sealer = job.pipeline.joint_sealer(attempt.task).filter(|_| attempt.is_making());
+    let Some(worker) = sealer.and_then(|_| state.fleet.get(attempt.runner)) else { return false };
+    let is_computing = |it: &&AttemptState| match job.pipeline.joint_sealer(it.task) {
+        _ if !it.is_making() => false,
+        None => it.fetched.is_some() && unhindered_since(state, job, it).is_some(),
+        other => other != sealer,
+    };
+    let ahead =
+        worker.attempts.range(..attempt.id).map(|id| &state.attempts[id]).filter(|it| it.job == job.id);
+    ahead.filter(is_computing).nth(worker.credible_cores().saturating_sub(1) as usize).is_some()
 }
 
 /// Restarts the clocks of the audits that may have waited for the core of an attempt which has now finished. A worker runs those that it was given together
