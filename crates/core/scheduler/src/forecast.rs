@@ -121,7 +121,11 @@ impl Forecaster {
         let eta_s = working_s(&usages, workload.slowest_line_s).map(|[workers_s, notaries_s]| match workload
             .last_reads
         {
-            Some(last) => ended_s(workers_s.max(crossing_s(&usages) / link_share), last, workload.repair_s),
+            Some(last) => ended_s(
+                workers_s.max(crossing_s(&usages).max(last.guessed_s) / link_share),
+                last,
+                workload.repair_s,
+            ),
             None => workers_s.max(notaries_s) + last_task_s,
         });
         let eta_s = eta_s.map(|eta_s| eta_s.ceil().max(1.0) as u64);
@@ -267,8 +271,9 @@ fn crossing_s(usages: &[ResourceUsage]) -> f64 {
 fn ended_s(working_s: f64, last: LastReads, repair_s: f64) -> f64 {
     // The last read overlaps with the others for about half of its time.
     let read_s = (working_s + last.last_s / 2.0).max(last.last_s);
+    // A long repair overlaps with the other reads, or goes to a notary. The wait for a silent worker does neither.
+    let loss_s = if repair_s > 0.0 { last.notice_s + repair_s.min(last.notice_s) } else { 0.0 };
     // Where under one loss is expected meanwhile, the likeliest end has none. Many take rounds, as each repair may be lost in turn.
-    let loss_s = if repair_s > 0.0 { last.notice_s + repair_s } else { 0.0 };
     read_s + (last.losses_per_s * loss_s).hypot(1.0).ln() * loss_s + FRESH_ATTEMPT_MIN.as_secs_f64() / 2.0
 }
 
@@ -317,8 +322,13 @@ mod tests {
         for second in 0..=1200u32 {
             let mut workload = ResourceNeeds::with_capacities([0.0, 0.0, 10.0, 0.0, 0.0]);
             workload.add(Resource::NotariesInbound, 10_000.0, f64::from(second.min(1000)) / 2000.0, 0.0);
-            workload.last_reads =
-                Some(LastReads { are_queued: second < 1000, last_s: 0.0, notice_s: 0.0, losses_per_s: 0.0 });
+            workload.last_reads = Some(LastReads {
+                are_queued: second < 1000,
+                guessed_s: 0.0,
+                last_s: 0.0,
+                notice_s: 0.0,
+                losses_per_s: 0.0,
+            });
             forecaster.observe(Duration::from_secs(second.into()), workload);
         }
         assert!((950..=1000).contains(&forecaster.latest().unwrap().eta_s.unwrap()));

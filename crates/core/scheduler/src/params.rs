@@ -167,17 +167,16 @@ pub const TIMING_LINK_ONE_IN: f64 = 2.0;
 pub const TIMED_OVER_LINK: f64 = 16.0;
 /// A timing that a notary has not reported by then is given up. A shuffle waits no longer for one either.
 pub const TIMING_TIMEOUT: Duration = seconds(10);
-/// A worker is timed again after this long. One that is this many times slower than the median is timed when its
+/// Two rates that are this many times apart differ for some other cause than the usual spread of lines and of measurements.
+pub const FAR_SLOWER_BY: f64 = 4.0;
+/// A worker is timed again after this long. One that is far slower than the median is timed when its
 /// measurement expires, which costs it little, and is its only way back to work.
-pub const RETIMED_IF_SLOWER_BY: f64 = 4.0;
 pub const TIMING_LIFETIME: Duration = seconds(24 * 3600);
 /// The weight of readers' measurement in the record of a worker that has been timed. It is small, because they see less
 /// than the line carries while that is busy with dials, which is just when a shuffle is placed.
 pub const TIMED_RATE_SMOOTHING: f64 = 0.06;
 /// Readers' reports raise a record to at most this many times its timing.
 pub const TIMING_TOLERANCE: f64 = 2.0;
-/// A line whose timing is over this many times its record is not what holds its readers back.
-pub const UNDERUSED_BY: f64 = 4.0;
 /// However fast its line is, a worker's share of a stage is at most this many times the median worker's. So 2% of the
 /// workers get at most 6%, and a log-normal fleet loses 1% of its capacity.
 pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;
@@ -189,12 +188,10 @@ pub const ATTEMPTS_PER_CORE: u32 = 4;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
-/// A notary's reads may offer this many times what its link carries (`policy::inflow`). Holders have other readers too.
+/// A notary's reads, and the reducers before them, could fill its link this many times (`policy::inflow`, `policy::pace`). Their times vary.
 pub const INFLOW_OVER_LINK: u64 = 2;
 /// The mappers under way could take this many times what the notaries' links carry (`policy::outflow`). Some have slow lines, or stall.
 pub const OUTFLOW_OVER_LINK: f64 = 4.0;
-/// The reducers that are under way or wait for their seals could fill the notaries' links this many times (`policy::pace`). Their times vary.
-pub const REDUCERS_OVER_LINK: f64 = 2.0;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
 /// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many

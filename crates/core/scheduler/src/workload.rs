@@ -8,7 +8,7 @@ use crate::{
     forecast::{LastReads, Resource, ResourceNeeds},
     params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
     policy::{
-        estimate,
+        estimate, pace,
         redo::{notaries, outputs},
         seals,
     },
@@ -269,6 +269,7 @@ fn last_reads(state: &State, job: &Job, sealed_bytes: f64) -> Option<LastReads> 
     let seals = state.fleet.notaries().flat_map(|it| &it.attempts).map(|id| &state.attempts[id]);
     let seals = seals.filter(|it| (it.job, it.task.stage) == (job.id, reducers));
     let left_s: Vec<_> = seals.filter_map(|it| notaries::seal_left_s(state, job, it)).collect();
+    let is_guess = job.counts(reducers).committed == 0 && !state.jobs[&job.id].has_user_kernels;
     let are_all_begun = left_s.len() >= (tasks - job.counts(reducers).proven) as usize;
     let longest_s = left_s.into_iter().fold(0.0, f64::max).min(LINE_SLOWER_BY_MAX * read_s);
     let workers = state.fleet.iter().len().max(1) as f64;
@@ -276,6 +277,7 @@ fn last_reads(state: &State, job: &Job, sealed_bytes: f64) -> Option<LastReads> 
     let silence = outputs::patience(state, job, reducers) - outputs::unnoticed_time(state);
     Some(LastReads {
         are_queued: !state.jobs[&job.id].queues[SlotPool::Notary as usize].is_empty(),
+        guessed_s: if is_guess { pace::link_s_each(state, job, reducers) * f64::from(tasks) } else { 0.0 },
         last_s: if are_all_begun { longest_s } else { read_s },
         notice_s: (silence.min(LEASE) + state.rate_window()).as_secs_f64(),
         losses_per_s: awaited / workers * state.fleet.silent_departures as f64

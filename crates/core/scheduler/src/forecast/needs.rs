@@ -42,6 +42,8 @@ pub(crate) struct ResourceItem {
 pub(crate) struct LastReads {
     /// Whether reads are waiting for the notaries, so that their pace is all that those can do.
     pub are_queued: bool,
+    /// The time that all reads are guessed to need of the link, until a reducer has shown their size.
+    pub guessed_s: f64,
     /// How long the last read will take on its holder's line.
     pub last_s: f64,
     /// How long it takes to give up a worker that has fallen silent.

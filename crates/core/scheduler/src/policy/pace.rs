@@ -11,7 +11,7 @@ use assay_liveness::LEASE;
 use super::{estimate, seals};
 use crate::{
     params::{
-        COMPUTE_RATE_ASSUMED, DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, REDUCERS_OVER_LINK,
+        COMPUTE_RATE_ASSUMED, DOWNLINK_WIDTH, INFLOW_OVER_LINK, REDUCER_WINDOW_MIN,
         SEALED_OVER_INPUT_ASSUMED, UPLINK_ASSUMED,
     },
     state::{AttemptState, State},
@@ -41,7 +41,7 @@ fn window(state: &State, job: &Job, reducers: u8) -> Option<u32> {
     let ahead = share_ahead(state, job, reducers)? * f64::from(job.pipeline.stage(reducers).tasks);
     let mappers = job.pipeline.shuffled_from(reducers)?;
     let to_fill = lead_time_s(state, job, mappers, reducers) / link_s_each(state, job, reducers);
-    Some(REDUCER_WINDOW_MIN.max(ahead.max(REDUCERS_OVER_LINK * to_fill) as u32))
+    Some(REDUCER_WINDOW_MIN.max(ahead.max(INFLOW_OVER_LINK as f64 * to_fill) as u32))
 }
 
 /// Whether a stage is reducers whose shuffle has time to spare while the link takes their outputs.
@@ -60,10 +60,11 @@ fn share_ahead(state: &State, job: &Job, reducers: u8) -> Option<f64> {
     }
     let held_bytes = estimate::rounds(state, job, mappers) * estimate::kept_bytes(state, job, mappers) as f64;
     let link_s = link_s_each(state, job, reducers) * f64::from(stage.tasks);
-    Some((1.0 - link_s / (REDUCERS_OVER_LINK * held_bytes / line_rate(state))).max(0.0))
+    Some((1.0 - link_s / (INFLOW_OVER_LINK as f64 * held_bytes / line_rate(state))).max(0.0))
 }
 
-fn link_s_each(state: &State, job: &Job, reducers: u8) -> f64 {
+/// How long the notaries' links need for all that follows from one reducer.
+pub(crate) fn link_s_each(state: &State, job: &Job, reducers: u8) -> f64 {
     sealed_bytes(state, job, reducers) / state.throughput.fleet().notary_rate.max(1.0)
 }
 

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     params::{
-        CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
-        RETIMED_IF_SLOWER_BY, SCANNED_MAX, SPECULATION_MARGIN,
+        CANDIDATES_MAX, FAR_SLOWER_BY, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
+        SCANNED_MAX, SPECULATION_MARGIN,
     },
     state::{Apportionment, AttemptCost, JobState, Queued, RunnerState, SlotPool, State},
 };
@@ -365,7 +365,7 @@ impl<'a> PlacementSearch<'a> {
         // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
         let shuffle_s = if pool == SlotPool::Wide { state.throughput.fleet().unsent_s } else { 0.0 };
         // A newcomer looks idle, but its line may turn out to be very slow.
-        let doubt = if state.throughput.awaits_timing(&runner.uplink) { RETIMED_IF_SLOWER_BY } else { 1.0 };
+        let doubt = if state.throughput.awaits_timing(&runner.uplink) { FAR_SLOWER_BY } else { 1.0 };
         let rate = runner.uplink.share_rate() / doubt;
         let reducers_bytes = f64::from(runner.load(SlotPool::Wide)) * self.cost.uplink as f64;
         let reducers_s = if pool == SlotPool::Wide { reducers_bytes / rate } else { 0.0 };

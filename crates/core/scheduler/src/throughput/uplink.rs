@@ -6,10 +6,7 @@ use assay_ledger::UnixTime;
 
 use crate::{
     meter::RateMeter,
-    params::{
-        INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, RETIMED_IF_SLOWER_BY, TIMING_LIFETIME, UNDERUSED_BY,
-        UPLINK_ASSUMED,
-    },
+    params::{FAR_SLOWER_BY, INFLOW_OVER_LINK, MEASUREMENT_LIFETIME, TIMING_LIFETIME, UPLINK_ASSUMED},
 };
 
 /// A worker's uplink, as a notary has timed it and as its readers have seen it. It is kept with its runner, whose rank
@@ -69,7 +66,7 @@ impl UplinkEstimate {
 
     /// Whether its readers get far less than a notary did.
     pub fn is_underused(&self) -> bool {
-        self.timed_rate().is_some_and(|timed| self.rate * UNDERUSED_BY < timed)
+        self.timed_rate().is_some_and(|timed| self.rate * FAR_SLOWER_BY < timed)
     }
 
     /// Whether it has nothing to send, and no measurement is under way.
@@ -93,7 +90,7 @@ impl UplinkEstimate {
     }
 
     pub(super) fn is_due_for_timing(&self, date: UnixTime, typical_rate: f64) -> bool {
-        let is_slow = self.timed_rate().is_some_and(|rate| rate * RETIMED_IF_SLOWER_BY < typical_rate);
+        let is_slow = self.timed_rate().is_some_and(|rate| rate * FAR_SLOWER_BY < typical_rate);
         let lifetime = if is_slow { MEASUREMENT_LIFETIME } else { TIMING_LIFETIME };
         self.timed.is_none_or(|(_, at)| date.abs_diff(at) >= lifetime.as_secs())
     }
