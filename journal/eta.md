@@ -185,21 +185,26 @@ It has been replaced by this:
 
 - the bytes left, at the share of the link that the job has had **while reads were queued**. That is a moving average over a third of the job, and starts at 85%;
 - half of the last read's time on a typical line, or the longest seal's own time once all have begun;
-- `ln √(1 + x²)` waits for a silent worker and repairs, where `x` such losses are expected during one. That is next to nothing for a few, since the likeliest end has none.
+- `ln √(1 + x²)` waits for a silent worker and repairs, where `x` such losses are expected during one. That is next to nothing for a few, since the likeliest end has none. A repair counts for no longer than the wait: counted whole, it doubled the ETA of a job with very large tasks.
+
+Until a reducer has finished, the bytes are [the pacing's guess](paced-reducers.md#on-real-machines). The earlier guess had shown 19 s with 179 to go, on real processes.
 
 We replayed 38 recorded runs through four forms of the last term, and a few values of each weight. The table has the mean share of ETAs within a quarter. *Before* has the same scheduler, and the seeds that were fitted to.
 
 | Simulated | Before | Replayed | On other seeds |
 |---|---|---|---|
-| A tenth of `tidewater-1g`; with one notary of three at a tenth of its link | 94%; 50% | 97%; 98% | 98% |
-| The same tenth at 10 Gbit/s | 77% | 81% | |
+| A tenth of `tidewater-1g`; with one notary of three at a tenth of its link | 94%; 50% | 97%; 98% | 98, 99%; 99% |
+| `tidewater-1g` at full size | 58 to 75% | | 92, 95% |
+| The same tenth at 10 Gbit/s | 77% | 81% | **52%**, with `natural` reads |
+| A tenth of `tidewater-100` at 10 Gbit/s | | | **21%** |
 | `commons` | 83% | 87% | |
 | `miniature` | 86% | 87% | 92% |
 | The same with such a notary | 49% | 79% | 84% |
 | The same with 30 fleets an hour | 28% | **44%** | |
 
+The full size, `miniature` and the slow notaries ran before the limit on a repair and the guess. **At 10 Gbit/s the aim is missed.** Such a job ends with its slowest line's read, up to half an hour after the link has fallen idle, and the estimate knows only the typical line.
 **The heaviest churn still misses the aim.** Such a job of two minutes ends with from 15 to 50 s of repairs, and nothing tells which.
-For the same reason some runs of `miniature` are poor: a holder falls silent in the last seconds, which adds an eighth to the job.
+For the same reason some runs of `miniature` are poor: a holder falls silent in the last seconds, which adds an eighth to the job. Of the 20 seeds of its test, 1 is now poor, where 5 may be.
 
 ## During an upload
 
@@ -212,6 +217,9 @@ What the seals will read follows from how well the reads group, since both grow 
 | The ratio | 1.50 | 1.41 | 1.57 |
 
 So the client adds one and a half times the grouped input, at 90% of the stated link, to what its upload has left, and shows that in its progress bar. These are three synthetic samples, and real reads may have another ratio.
+
+On real processes, with 600 Mbases and 10 Mbit/s, 8 of 11 readings were within a quarter for `ocean`, and 4 of 5 for `natural`. The first of each was three to six times too high, since the wait for binning counts as sending.
+Our first version took the bar's position for the share that was saved. Parts in flight were half of that small job, and it was five times too low.
 
 ## What it cannot see
 

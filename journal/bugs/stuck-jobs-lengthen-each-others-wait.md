@@ -29,6 +29,7 @@ In two runs after it, the slowest took 8 and 7 s. The machine was busy. The earl
 
 ## What is left
 - The record's standstill was not reproduced as a whole, so this is its likely cause, and not a proven one. Two elections fell within it, and a new leader begins the wait afresh, since it inherits no measurements.
+  Simulated, a job of 6 s with one withholder of ten takes 18 s with one election, 21 with one every 10 s, and 30 with one every 5 s. [The rule of progress](../standstills.md) outlasts elections, so we did not add the wait to what leaders hand over.
 - A holder is put on probation only when its wait ends, so it gets new jobs until then.
 - A holder that serves one job well, and withholds from many others, is not stalled. Those jobs still lengthen each other's wait.
 - Another record had a standstill of 39 s, after a coordinator and a worker were killed together. It probably had [another cause](last-reducers-are-not-believed.md).
