@@ -16,7 +16,9 @@ The simulator charges the operator's link for no heartbeats or probes, which may
 | The same, and the job ends before they are back | 6.61 | 1.17 | 1.12 | **5.2%** | 89% |
 | A tenth of the workers withhold | 8.02 | 1.42 | 1.07 | 2.6% | 87% |
 | One notary of three has a tenth of its link, and does not withdraw | 8.88 | 1.57 | 1.00 | 0.5% | 99% |
-| A tenth of `tidewater-100` at 10 Gbit/s | 4.64, 4.56 | 1.32, 1.30 | 1.18, 1.20 | 1.2, 0.6% | **21%** in the second |
+| A soil's reads | 10.1 | 1.08 | 1.14 | 0.3% | 99% |
+| A tenth of `tidewater-100` | 31.5 | 1.15 | 1.02 | 0.02% | 98% |
+| The same at 10 Gbit/s | 4.64, 4.56 | 1.32, 1.30 | 1.18, 1.20 | 1.2, 0.6% | **21%** in the second |
 | `tenth`, which stands for `tidewater`, and does not group | 1.08 | 1.27 | 1.18 | 2.1% | 74% |
 | The same job if its client may group | 0.88 | 1.25 | 1.18 | 1.4% | 52% |
 | A tenth of `tidewater-4x` | 1.44, 1.82 | **1.68, 2.13** | 1.25, 1.20 | 1.6, 1.2% | 52% in the second |
