@@ -41,5 +41,8 @@ Larger samples should lower the 0.09 too, since part of it is paid for each task
 |---|---|---|---|---|
 | *H. pylori*, 20 times | 33 | 212 | 198 | 157 |
 | *H. pylori*, 30 times | 50 | 272 | 283 | 247 |
+| *S. aureus*, 30 times | 85 | 582 | 486 | 450 |
+| *E. coli*, 65 times | 300 | 2,184 | 1,652 | 1,654 |
 
 The first took 131 s and 310 MiB natively, and gave the same bytes. The others were not compared. The review's metagenome of 18 million bases needed 192 MiB, or 11 for each million, and the sizes that the template states allow for that rate.
+The last row used about half of the largest memory and fuel, so reads as clean as these may fit up to 500 million bases. That was not tried.
