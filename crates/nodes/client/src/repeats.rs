@@ -16,7 +16,7 @@ use indicatif::ProgressBar;
 
 use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
 
-const ADVICE: &str = "If it should count each time, give --allow-repeats";
+pub(crate) const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
 /// Refuses two paths that lead to one file.
 pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {

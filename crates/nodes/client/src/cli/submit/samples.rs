@@ -38,6 +38,8 @@ use crate::{
 };
 
 pub(super) const RESUME: &str = "To resume, with no risk of a second job, run the same command again";
+/// To allow the repeat would mix the reads of two samples whose files were swapped.
+const MOVING: &str = "A sheet adds to what its samples have. To move a file to another sample, list all files of both, and give --replace";
 /// The first format that has studies.
 const FORMAT_WITH_STUDIES: u32 = 8;
 /// How many samples' files are compared with their study's at once, and how many small samples are submitted.
@@ -356,7 +358,10 @@ impl Submit {
             }
             Err(refusal) => {
                 eprintln!("{sample} cannot be submitted. The reason follows at the end.");
-                row.work = Err(refusal);
+                row.work = Err(match request.reads_kept() {
+                    true => anyhow!(format!("{refusal:#}").replace(repeats::ADVICE, MOVING)),
+                    false => refusal,
+                });
                 return Ok(());
             }
         };

@@ -133,7 +133,11 @@ fn kept_reads_are_pooled_and_counted_at_another_k_with_no_file_at_hand() {
 fn a_sheet_that_swaps_two_samples_files_mixes_no_reads() {
     let scene = Scene::new(1);
     scene.added("ann,a.fq,x bo,b.fq,x", "--keep-input");
-    assert!(scene.add("ann,b.fq,x bo,a.fq,x", "").0.contains("2 of 2 samples could not be submitted"));
+    let (said, _) = scene.add("ann,b.fq,x bo,a.fq,x", "");
+    assert!(
+        said.contains("2 of 2 samples") && said.contains("--replace") && !said.contains("--allow"),
+        "{said}"
+    );
     assert_eq!(scene.study("march"), (1, scene.counts(["a.fq", "b.fq"])));
     scene.added("ann,b.fq,x bo,a.fq,x", "--replace");
     assert_eq!(scene.study("march"), (2, scene.counts(["b.fq", "a.fq"])));
