@@ -65,6 +65,17 @@ That is 1.44 times the calm job, where it was over 5. **The aim of 1.3 is missed
 A second run of the slow sender took 69 s too. Beside it, one that was stopped for 90 ms in every 100 withdrew, and the job took 59 s, with a slowest save of 27 s and seal of 12 s.
 Side by side, the development builds took 35 and 40 s for the calm job before, and 38 and 37 s now.
 
+The finished code ran once more, with four grids at once on eight shared cores. Only the slowed notaries withdrew.
+
+| | Seconds for the job (and its upload) | Over calm | Saves: median, slowest 1% | Seals: the same |
+|---|---|---|---|---|
+| Calm | 29 (15) | | 2.4 s, 7.6 s | 6.9 s, 9.8 s |
+| One is paused for 9 s | 31 (18) | 1.07 | 1.8 s, 5.3 s | 6.9 s, 10.1 s |
+| One sends at a tenth of its line | 38 (18) | 1.31 | 1.9 s, 6.8 s | 8.0 s, 15.6 s |
+| One has a tenth of its line each way | 45 (18) | 1.55 | 2.0 s, 8.7 s | 8.1 s, 18.7 s |
+
+The last costs 16 s, and cost 18 s in the longer job at the top. Most of it comes after the upload.
+
 ## A slow list kept the others unready
 On 40 real notaries, one was cut to 5 Mbit/s while another lost power. Then 24 said "checking which copies it lacks", and one of them added that another had not answered within 30 s.
 A notary that restarts makes all others survey their disks, and a survey waited for the list of every notary that was not silent.
@@ -72,7 +83,7 @@ A notary that restarts makes all others survey their disks, and a survey waited 
 A survey that keeps its notary unready now [goes without a last list that lags](../crates/infra/store/src/late_lists.rs), as it does without a silent notary's. It then confirms nothing and calls nothing lost. A notary that has not caught up since it started still waits for all.
 A test with a held list shows it. On one machine the same faults did not bring the message about, perhaps since the lists were short.
 
-Being unready stops no transfer. So this does not explain why the input's way out to workers fell to 15 to 50% of the link in that run. That came from [the workers' governors](bugs/governor-with-one-server.md).
+Being unready stops no transfer. So this does not explain why the input's way out to workers fell to 15 to 50% of the link in that run. That came from the workers' governors, when a notary that they probe was down.
 
 ## Rivals for the last seals
 A notary that is slow and does not withdraw gets no more seals than another has. So it costs little until the end, when it still has those. Once no read is queued, a seal now [gets a rival](../crates/core/scheduler/src/policy/redo/notaries.rs)

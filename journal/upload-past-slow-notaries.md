@@ -2,7 +2,7 @@
 
 - **Problem.** One client filled about three quarters of 1 Gbit/s to 40 real notaries of one core ([the run](runs/first-users-terms.md)). Its cores and most notaries' were half idle, and from 3 to 26 parts were on the link.
 - **Decision.** The window does not narrow while its parts wait at notaries and not on the link. A site has two lenders. And the answer that a part is not yet saved no longer waits for the slowest holder.
-- **Result.** 91 and 97% of the link, where it was 69 and 82%, on one machine with three slow notaries among twenty.
+- **Result.** On one busy machine, with three slow notaries among twenty: 91 and 97% of 250 Mbit/s, where it was 69 and 82%. At 1 Gbit/s it is 84 and 99.9%, where it was 66 and 78%.
 - **Status.** Current. It has not been run on separate machines.
 
 ## How we knew
@@ -31,9 +31,10 @@ Shares of the router's rate, from 15 s after the start, over half a minute. Thes
 So the changes overlap: a wider window also makes up for a slow lender, since more notaries then use their own shares. **The early answer gained nothing that the noise let show.** It stays, because a test shows that without it one hung holder delays the answer.
 With the lender stopped for 700 ms in 800, the window's new rule without a second lender gave 63%, beside 72% before.
 
-`assay lab bench commons --upload-only --bases 2G` took 43.3 s before and 43.0 s with all of them, one run each.
+**At 1 Gbit/s itself,** with parts of 4.4 MB and the first three slow, it was 66 and 78% before, and 99.9 and 84% with all of them. Those runs alternated, and were measured over 23 s.
+With two others stopped for 700 ms in 800 it was 62% before, and 65% with the window's new rule and one lender. Every part needs all three of its copies, so a holder that is too slow for its share, and not slow enough to withdraw, may still set the pace.
 
-**At 1 Gbit/s itself** two slow notaries gave 62% before, and 65% with the window's new rule. We take that for the limit of this machine's cores, but did not show it, and did not repeat it with two lenders.
+`assay lab bench commons --upload-only --bases 2G` took 43.3 and 43.6 s before, and 43.0, 44.4 and 43.5 s with all of them.
 
 ## The window
 A notary says in each acknowledgement how long it had the part. By Little's law, the rest of the saves' time, over all of it, is the share of the window that is on the link. The window narrows only if that share would fill the narrowest window.
