@@ -140,6 +140,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [trimming](trimming.md) | More tries at the trusted side's CPU, and why the aim of 0.65 was missed. |
+| [path-sorter](path-sorter.md) | One coarse pass in place of the reducer's counter, for a quarter of the packed seal's CPU. |
 | [seal-loops](seal-loops.md) | The inner loops of the seals and of the client, against the processor's limits. |
 | [build-time](build-time.md) | A quicker first build, and a smaller program for volunteers. |
 | [test-time](test-time.md) | One queue for all tests, and where their time goes. |
@@ -165,6 +166,8 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [paced-reducers](paced-reducers.md) | Reducers start as the notaries' link can take their outputs, and a departure is no failure. |
 | [site-queue](site-queue.md) | A full link at the site made every worker throttle itself. |
 | [probe-rounds](probe-rounds.md) | Probes from a large fleet would fill a share of the operator's link. |
+| [widths](widths.md) | Widths that follow the job. |
+| [upload-past-slow-notaries](upload-past-slow-notaries.md) | A second lender, and a window that counts only the parts on the link. |
 | [withheld-outputs](withheld-outputs.md) | Giving up on workers that keep their outputs from the notaries. |
 | [idle-cores](idle-cores.md) | Running a large mapper or reducer on the cores that no other task is using. |
 | [cheaper-trust](cheaper-trust.md) | Where the trusted side's CPU goes once reads are grouped, and why the aim of 0.75 was missed. |
@@ -225,6 +228,8 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [twenty-terabytes](runs/twenty-terabytes.md) | 1, 4 and 20 TB on real machines, and what each run broke. |
 | [first-users-terms](runs/first-users-terms.md) | A thousand workers behind a real limit of 1 Gbit/s, and how the first such run collapsed. |
+| [the-links-last-tenth](runs/the-links-last-tenth.md) | The first user's job, simulated after the mends that real machines asked for. |
+| [trusted-share](runs/trusted-share.md) | Each step of the trusted side beside its limit. The aim of 0.75 is still missed. |
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |
 | [sixth-release](runs/sixth-release.md) | Mending the losses and wrong answers of 0.5.0: what the checks found before and after, and the leads that are left. |
 | [seventh-release](runs/seventh-release.md) | Mending the stalls and false grants of 0.6.0: what the checks found, what it cost, and what is left. |
@@ -232,7 +237,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [eighth-release](runs/eighth-release.md) | The worst that was left, the fixes that broke something, the last checks, and what all the fixes cost. |
 | [first-users-link](runs/first-users-link.md) | Mending the losses of 0.8.0, and the first user's wait on 1 Gbit/s, before and after. |
 | [half-the-bytes](runs/half-the-bytes.md) | Grouped reads, packed witnesses and copies of the input, beside the start: the gains, the costs, the checks and the misses. |
-| [seal-without-witness](runs/seal-without-witness.md) | A prototype of the seal with no witness: 27% less wait, simulated, for a trusted share of about 1. |
+| [seal-without-witness](runs/seal-without-witness.md) | A prototype of the seal with no witness: 27% less wait, simulated. Its trusted share is a measured 0.8 to 1.1, so it is not built. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
