@@ -29,7 +29,7 @@ use crate::{
     flow::Flow,
     notaries::{NotaryEndpoint, NotaryPool, Purpose},
     staging::{self, Staging, is_empty_folder},
-    verify::verify_files,
+    verify::verify_part,
 };
 
 /// Small files travel together, up to this much a request.
@@ -41,7 +41,7 @@ const SINGLE_FILES_IN_FLIGHT: usize = 8;
 const IS_CORRUPT: &str = "does not match the receipt";
 
 impl Client {
-    /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or this very result.
+    /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or all or part of this very result.
     pub async fn fetch(
         &self,
         job: JobId,
@@ -64,31 +64,33 @@ impl Client {
         let capability = async { Ok(self.download_capability(job).await?) };
         let (mut signed, admission) = tokio::try_join!(self.genuine_receipt(job, pinned), capability)?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
+        let notaries = || NotaryPool::new(self, Purpose::Download(job), admission);
+        let cannot_write = || cannot_write(out);
         if !is_empty_folder(out).with_context(|| format!("cannot write to {}", out.display()))? {
             staging::finish_killed_fetch(out, &signed)
                 .with_context(|| format!("cannot write to {}", out.display()))?;
-            return match verify_files(out, selection, pinned) {
-                Ok(present) if present.receipt.signature == signed.signature => {
-                    // An earlier fetch may have been killed just before it had done this.
-                    staging::make_durable(out).with_context(|| format!("cannot save {}", out.display()))?;
-                    Ok(present.receipt)
-                }
+            let (present, absent) = match verify_part(out, pinned) {
+                Ok((present, absent)) if present.signature == signed.signature => (present, absent),
                 _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
             };
+            let mut lacking = selection.apply(&present.files)?.to_vec();
+            lacking.retain(|file| absent.contains(Path::new(&file.path)));
+            if lacking.is_empty() {
+                // An earlier fetch may have been killed just before it had done this.
+                staging::make_durable(out).with_context(|| format!("cannot save {}", out.display()))?;
+            } else {
+                let staging = Staging::beside_receipt(out, &lacking).with_context(cannot_write)?;
+                download(notaries(), job, &lacking, (&staging.dir, out), progress).await?;
+                staging.add_files(&lacking).with_context(cannot_write)?;
+            }
+            return Ok(present);
         }
 
-        let notaries = NotaryPool::new(self, Purpose::Download(job), admission);
+        let notaries = notaries();
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
-        let notaries = notaries.patient();
         let selected = selection.apply(listing.files())?;
-        progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());
-        let cannot_write = || format!("cannot write the result to {}", out.display());
         let staging = Staging::create(out, &selected).with_context(cannot_write)?;
-        let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
-            get_batch(&notaries, job, files, &staging.dir, progress).await?.with_context(cannot_write)
-        };
-        let downloads: Vec<_> = batches(&selected).map(download).collect();
-        stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
+        download(notaries, job, &selected, (&staging.dir, out), progress).await?;
 
         signed.files = listing.files().to_vec();
         staging.publish(Some(&signed)).with_context(cannot_write)?;
@@ -121,6 +123,27 @@ impl Client {
             others -= 1;
         }
     }
+}
+
+/// Writes `files` to `dir`, on their way to `out`.
+async fn download(
+    notaries: NotaryPool,
+    job: JobId,
+    files: &[ResultFile],
+    (dir, out): (&Path, &Path),
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let notaries = notaries.patient();
+    progress.set_length(files.iter().map(|file| file.piece.bytes).sum());
+    let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
+        get_batch(&notaries, job, files, dir, progress).await?.with_context(|| cannot_write(out))
+    };
+    let downloads: Vec<_> = batches(files).map(download).collect();
+    stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await
+}
+
+fn cannot_write(out: &Path) -> String {
+    format!("cannot write the result to {}", out.display())
 }
 
 fn batches(mut files: &[ResultFile]) -> impl Iterator<Item = &[ResultFile]> {

@@ -33,24 +33,43 @@ pub(crate) struct Staging {
 
 impl Staging {
     pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
+        let staging = Self::lock_in(out)?;
+        // Another process may have put a whole result there since the caller looked.
+        if !is_empty_folder(out)? {
+            return Err(io::Error::other("it is not empty: name a new folder, or empty this one"));
+        }
+        staging.prepared_for(files)
+    }
+
+    /// For further files of the result whose receipt is in `out`. See [`add_files`](Self::add_files).
+    pub fn beside_receipt(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
+        Self::lock_in(out)?.prepared_for(files)
+    }
+
+    fn lock_in(out: &Path) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
-        let staging = Self {
+        Ok(Self {
             _lock: lock(&hidden)?,
             dir: hidden.join(FILES),
             out: out.into(),
             made_out,
             is_half_moved: false,
-        };
-        // Another process may have put a whole result there since the caller looked.
-        if !is_empty_folder(out)? {
-            return Err(io::Error::other("it is not empty: name a new folder, or empty this one"));
-        }
-        let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
-        fs::create_dir_all(&staging.dir)?;
-        let mut folders: Vec<_> = files.iter().flat_map(|file| Path::new(&file.path).parent()).collect();
-        folders.dedup();
-        folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
-        Ok(staging)
+        })
+    }
+
+    fn prepared_for(self, files: &[ResultFile]) -> io::Result<Self> {
+        let _left_by_a_killed_fetch = fs::remove_dir_all(&self.dir);
+        fs::create_dir_all(&self.dir)?;
+        create_folders(&self.dir, files)?;
+        Ok(self)
+    }
+
+    /// Each file is whole before it is moved, so a kill leaves a larger part of the result, which the next fetch completes.
+    pub fn add_files(self, files: &[ResultFile]) -> io::Result<()> {
+        sync_tree(&self.dir)?;
+        create_folders(&self.out, files)?;
+        files.iter().try_for_each(|file| fs::rename(self.dir.join(&file.path), self.out.join(&file.path)))?;
+        make_durable(&self.out)
     }
 
     pub fn publish(mut self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
@@ -60,6 +79,12 @@ impl Staging {
         move_out(&self.dir, &self.out)
             .inspect_err(|_| self.is_half_moved = !is_empty_folder(&self.out).unwrap_or(false))
     }
+}
+
+fn create_folders(dir: &Path, files: &[ResultFile]) -> io::Result<()> {
+    let mut folders: Vec<_> = files.iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+    folders.dedup();
+    folders.into_iter().try_for_each(|folder| fs::create_dir_all(dir.join(folder)))
 }
 
 /// Finishes a fetch of this result that was killed while it moved its files into `out`, if there was one.

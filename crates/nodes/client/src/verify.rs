@@ -56,24 +56,41 @@ pub fn verify_selection(
     if found == receipt.root { Ok(verified) } else { Err(Rejection::Root { found, signed: receipt.root }) }
 }
 
-pub(crate) fn verify_files(
-    dir: &Path,
-    selection: &Selection,
-    pinned: Option<NodeId>,
-) -> Result<Verified, Rejection> {
+fn verify_files(dir: &Path, selection: &Selection, pinned: Option<NodeId>) -> Result<Verified, Rejection> {
     let receipt = read_receipt(dir, pinned)?;
     let FolderDifference { absent, unrelated } = FolderDifference::of(dir, &receipt)?;
     let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
     if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
         return Err(Rejection::Missing(file.path.clone().into()));
     }
-    let present: Vec<_> = receipt.files.iter().filter(|file| !is_absent(file)).collect();
+    Ok(Verified { files: check_present(dir, &receipt, &absent)?, unrelated, receipt })
+}
+
+/// The receipt in `dir`, and which of its files are absent, if all the others are right.
+pub(crate) fn verify_part(
+    dir: &Path,
+    pinned: Option<NodeId>,
+) -> Result<(SignedReceipt, BTreeSet<PathBuf>), Rejection> {
+    let receipt = read_receipt(dir, pinned)?;
+    let absent = FolderDifference::of(dir, &receipt)?.absent;
+    check_present(dir, &receipt, &absent)?;
+    Ok((receipt, absent))
+}
+
+/// Returns how many files it has checked.
+fn check_present(
+    dir: &Path,
+    receipt: &SignedReceipt,
+    absent: &BTreeSet<PathBuf>,
+) -> Result<usize, Rejection> {
+    let present: Vec<_> =
+        receipt.files.iter().filter(|file| !absent.contains(Path::new(&file.path))).collect();
     on_every_core(&present, |file| {
         let path = dir.join(&file.path);
         let name = name_of(&path).map_err(|error| Rejection::Unreadable(path, error))?;
         if name == file.piece { Ok(()) } else { Err(Rejection::Changed(file.path.clone().into())) }
     })?;
-    Ok(Verified { files: present.len(), unrelated, receipt })
+    Ok(present.len())
 }
 
 /// Checks single files of a k-mer result as they are read, which for a query is far quicker than checking them all.
