@@ -79,6 +79,25 @@ pub(super) async fn next_step(
     Ok(step)
 }
 
+/// Whether a URL among `files` now has another size than when it was `counted`.
+pub(super) async fn has_changed_url(
+    session: &Session<'_>,
+    files: &[PathBuf],
+    counted: &[InputSummary],
+) -> anyhow::Result<bool> {
+    for file in files.iter().filter(|file| is_url(file)) {
+        let differs = |RemoteFile { url, bytes, .. }: &RemoteFile| {
+            counted
+                .iter()
+                .any(|it| it.name == shown_name(url) && bytes.is_some_and(|bytes| bytes != it.bytes))
+        };
+        if measure(session, file).await?.iter().any(differs) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// A pattern or a result's folder may stand for more files than it did.
 async fn measure(session: &Session<'_>, name: &Path) -> anyhow::Result<Vec<RemoteFile>> {
     let mut given = GivenInput::of_files(&[name.into()])?;

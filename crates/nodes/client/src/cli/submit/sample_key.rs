@@ -11,7 +11,7 @@ use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_tidewater::Params;
 
-use super::{Identity, Session, Submit, samples::RESUME};
+use super::{Identity, Session, Submit, lanes, samples::RESUME};
 use crate::{
     Client, Error, JobPlanner, TidewaterPlanner,
     cli::{dataset, pipeline::SheetArgs},
@@ -113,9 +113,15 @@ impl Submit {
                 );
                 key = by_paths;
             } else if (has_other_reads || is_conflict(&refusal))
-                && let Some(KeyUse { id, .. }) = client.key_use(&key.to_string()).await?
+                && let Some(KeyUse { id, files: counted, .. }) = client.key_use(&key.to_string()).await?
             {
-                return Err(key_in_use(client, id, refusal).await?);
+                // A key has no URL's size.
+                if !(sample.is_in_study
+                    && lanes::has_changed_url(session, &files, &counted.unwrap_or_default()).await?)
+                {
+                    return Err(key_in_use(client, id, refusal).await?);
+                }
+                key = Hash::of_value("assay sample with other reads", &(key, id));
             } else {
                 return Err(refusal);
             }
