@@ -15,6 +15,10 @@ Somebody who wrote none of this read it, followed the guide, and ran it on local
 | [A sheet was left out of its study after a coordinator's restart](../bugs/restarted-coordinator-seems-old.md) | Mended |
 | [A worker kept its owner's line full while two notaries were down](../bugs/governor-with-one-server.md) | Mended |
 | A DOI among a sample's fields was dropped as a path | Kept |
+| The refusal of a swap advised `--allow-repeats`, which would have mixed the samples | It advises `--replace` |
+| A changed URL of a sample with one lane was announced as its new file, and then refused | Counted |
+| A fetch did not complete a folder that was fetched with `--only` | It downloads the files that are missing |
+| A sample's name with a `"` was not quoted in TSV | Quoted |
 
 Reading found all but the restart, which only the run with faults showed. Most were in the rules for a later sheet, where keeping, replacing and expiry meet.
 
@@ -40,7 +44,5 @@ Letting probes rest changed the governor's modelled test, and weakened none of i
 
 - A lane whose command was killed or refused leaves a job and a dataset outside the study. `study delete --with-inputs` then names a dataset that must be deleted first.
 - A sheet's checksum is not compared for a file that its sample has already. Of an MD5 and a SHA-256 for one file, only the MD5 is compared.
-- `study fetch` does not complete a folder that was fetched with `--only`.
-- A sample's name that begins with `"` is not quoted in TSV.
 
 It did not try the dashboard, thousands of samples, a real bucket or archive, or any system but Linux.

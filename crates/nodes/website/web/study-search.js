@@ -25,8 +25,9 @@ async function searchAll(samples, text) {
 
 /** As `assay result query` prints it. A sample that could not be searched has no figures. */
 function asTsv(samples, sequences) {
+  const quoted = (cell) => (cell.includes('"') ? `"${cell.replaceAll('"', '""')}"` : cell);
   const lines = ({ name: sample, found }) =>
-    (found ?? sequences).map(({ name, kmers, solid, median_count }) => `${sample}\t${name}\t${kmers}\t${found && kmers ? `${solid}\t${median_count}` : "NA\tNA"}\n`).join("");
+    (found ?? sequences).map(({ name, kmers, solid, median_count }) => `${quoted(sample)}\t${name}\t${kmers}\t${found && kmers ? `${solid}\t${median_count}` : "NA\tNA"}\n`).join("");
   return new Blob(["sample\tname\tkmers\tsolid\tmedian_count\n", ...samples.map(lines)], { type: "text/tab-separated-values" });
 }
 

@@ -12,7 +12,7 @@ use assay_tidewater::{Export as Text, Machine, Matrix, Params};
 use super::{
     UsageError,
     connect::GridKeyArgs,
-    graphs::{as_cell, open_each, open_sample, warn_of_lacking},
+    graphs::{as_cell, open_each, open_sample, quoted_for_tsv, warn_of_lacking},
     machine::MachineArgs,
     output::unless_reader_left,
 };
@@ -189,7 +189,12 @@ impl Export {
                 let matrix =
                     Matrix { names: names.as_deref(), min_samples: self.matrix.min_samples.unwrap_or(1) };
                 return match self.matrix.layout {
-                    None | Some(Layout::Tsv) => matrix.write(dirs, machine, stdout),
+                    None | Some(Layout::Tsv) => {
+                        let names = matrix
+                            .names
+                            .map(|names| Vec::from_iter(names.iter().map(|it| quoted_for_tsv(it))));
+                        Matrix { names: names.as_deref(), ..matrix }.write(dirs, machine, stdout)
+                    }
                     Some(Layout::Mtx) => matrix.write_sparse(dirs, machine, stdout, row_names),
                 };
             }

@@ -75,3 +75,8 @@ pub(super) fn warn_of_lacking(study: &StudyManifest) -> anyhow::Result<()> {
 pub(super) fn as_cell(name: &str) -> String {
     name.replace(char::is_control, " ")
 }
+
+/// R, pandas and spreadsheets would take a bare quotation mark for the start of a cell that runs on over tabs and lines.
+pub(super) fn quoted_for_tsv(cell: &str) -> String {
+    if cell.contains('"') { format!("\"{}\"", cell.replace('"', "\"\"")) } else { cell.into() }
+}

@@ -17,7 +17,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{
     connect::GridArgs,
-    graphs::{as_cell, open_graph, open_sample, warn_of_lacking},
+    graphs::{as_cell, open_graph, open_sample, quoted_for_tsv, warn_of_lacking},
     output::{Printer, bar, count, unless_reader_left},
 };
 use crate::{
@@ -238,7 +238,7 @@ impl Query {
             }
             samples.map_or(Ok(()), |_| writeln!(stdout, "sample\t{header}"))?;
             for InSample { sample, row } in rows {
-                sample.map_or(Ok(()), |sample| write!(stdout, "{sample}\t"))?;
+                sample.map_or(Ok(()), |sample| write!(stdout, "{}\t", quoted_for_tsv(sample)))?;
                 line(&mut stdout, row)?;
             }
             stdout.flush()

@@ -188,6 +188,50 @@ fn a_url_that_has_changed_is_noticed_and_a_field_can_be_taken_back() {
 }
 
 #[test]
+fn a_url_that_has_changed_takes_the_place_of_a_samples_only_file() {
+    let scene = Scene::new(1);
+    scene.added("ann,s3://lab/a.fq,x", "");
+    for (version, more) in [(2, "b.fq"), (3, "c.fq")] {
+        scene.run(&format!("cat {more} >> a.fq"));
+        for is_news in [true, false] {
+            let (said, has_succeeded) = scene.add("ann,s3://lab/a.fq,x", "");
+            assert!(has_succeeded && said.contains("a.fq has changed") == is_news, "{said}");
+            assert_eq!(scene.study("march"), (version, scene.counts(["a.fq"])));
+        }
+    }
+    assert!(scene.add("ann,s3://lab/a.fq,x", "--mappers 2").0.contains("has other options"));
+}
+
+#[test]
+fn a_folder_that_was_fetched_in_part_is_completed_and_no_change_to_it_is_overwritten() {
+    let scene = Scene::new(1);
+    scene.added("ann,a.fq,x bo,b.fq,x", "");
+    scene
+        .run("assay study fetch march --out whole; assay study fetch march --out part --only spectrum.histo");
+    scene.run("cp -r part changed; echo >> changed/samples/ann/spectrum.histo");
+    assert!(scene.refusal("assay study fetch march --out changed").contains("is not empty"));
+    scene.run("assay study fetch march --out part --only summary.json; ls part/samples/bo/summary.json");
+    assert!(scene.refusal("assay result verify part").contains("is missing"));
+    // A kill leaves this.
+    scene.run("mkdir -p part/samples/ann/.assay-partial/files/graph");
+    scene.run("assay study fetch march --out part && assay result verify part && diff -r whole part");
+}
+
+#[test]
+fn a_name_with_a_quotation_mark_stays_in_its_cell() {
+    let scene = Scene::new(1);
+    scene.added(r#""""ann",a.fq,x bo,b.fq,x"#, "");
+    scene.run("assay study fetch march --out whole");
+    let search = format!("assay result query whole {}", "A".repeat(31));
+    assert!(scene.run(&search).contains("\n\"\"\"ann\"\tAAA"));
+    assert_eq!(
+        serde_json::from_str::<Value>(&scene.run(&format!("{search} --json"))).unwrap()[0]["sample"],
+        "\"ann"
+    );
+    assert!(scene.run("assay result export matrix whole").starts_with("kmer\t\"\"\"ann\"\tbo\n"));
+}
+
+#[test]
 fn no_change_to_a_fetched_study_passes_its_check() {
     let scene = Scene::new(1);
     scene.added("ann,a.fq,marsh ../bo,b.fq,harbour", "");
