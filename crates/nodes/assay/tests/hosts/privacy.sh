@@ -22,7 +22,7 @@ pc() {
     install -d -o nobody "pc$1/home"
     on "pc$1" setpriv --reuid nobody --regid nogroup --clear-groups --no-new-privs \
         env -u XDG_DATA_HOME HOME="$WORK/pc$1/home" ASSAY_LOG=info,assay=trace \
-        assay worker run --cores 1 --upload 4 --invitation "$(invitation "pc$1")" "${@:2}" >"pc$1/worker.out" 2>&1 &
+        assay worker run --cores 1 --upload 4 --invitation "$(invitation "pc$1")" "${@:2}" >"pc$1/worker.log" 2>&1 &
 }
 
 init_grid
@@ -39,12 +39,8 @@ on pc101 getent hosts example.org || true
 strays | grep -q $NAME_SERVER || fail "a stray packet would not have been seen"
 
 say "a volunteer's peers learn its address, unless it uses no UDP"
-hidden=$(grep -oP 'worker \K[0-9a-f]{8}(?=[0-9a-f]* will use)' pc103/worker.out)
-grep -q "a holder is listed.*$hidden" pc10[12]/worker.out || fail "nobody was told of the hidden worker"
-# Its outputs come by way of a notary, so they are known by their tasks: those that no other worker ran.
-tasks() { grep -ohP "$1"'\K\d+/\d+' "${@:2}" | sort -u; }
-ran='finished an attempt task='
-comm -23 <(tasks "$ran" pc103/worker.out) <(tasks "$ran" pc10[12]/worker.out) |
-    comm -12 - <(tasks 'fetched .*Output . task: ' pc10[12]/worker.out) | grep . || fail "nobody fetched an output of the hidden worker"
-grep -q '198\.51\.100\.102' pc101/worker.out || fail "the log would not have shown an address"
-! grep -m 1 '198\.51\.100\.103' pc10[12]/worker.out || fail "its address came out"
+hidden=$(grep -oP 'worker \K[0-9a-f]{8}(?=[0-9a-f]* will use)' pc103/worker.log)
+grep -q "a holder is listed.*$hidden" pc10[12]/worker.log || fail "nobody was told of the hidden worker"
+grep -q "fetched holder=NodeId($hidden.*piece=Output" pc10[12]/worker.log || fail "nobody fetched an output of the hidden worker"
+grep -q '198\.51\.100\.102' pc101/worker.log || fail "the log would not have shown an address"
+! grep -m 1 '198\.51\.100\.103' pc10[12]/worker.log || fail "its address came out"
