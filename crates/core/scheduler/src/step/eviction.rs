@@ -7,6 +7,7 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind, ToRunner};
 
 use crate::{
     ProposalId,
+    params::WORKER_FAILURES_MAX,
     policy::{eviction, passes, retry, seals},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
 };
@@ -54,7 +55,10 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
             FullDisk::RoomToCome
         } else if has_passes && passes::may_fit_later(state, job, attempt)
             // Halving has every mapper run again, which one full notary among many is not worth.
-            || halved.is_some() && eviction::fits_elsewhere(state, job, attempt)
+            // Nobody knows how full the others are, so only a few are tried.
+            || halved.is_some()
+                && state.task(job.id, task).retries < WORKER_FAILURES_MAX
+                && eviction::fits_elsewhere(state, job, attempt)
         {
             FullDisk::FitsElsewhere
         } else if let Some((mappers, half)) = halved {

@@ -148,6 +148,25 @@ fn one_full_notary_among_four_begins_no_passes() {
     assert!(grid.totals().full_disks > 0);
 }
 
+/// The leader knows the size of a notary's disk, and not how full it is. So another always seems to have room.
+#[test]
+fn a_pass_is_halved_soon_if_every_notary_is_too_full_for_a_mapper() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    let mapper_bytes = model().stages[0].forward_bytes / 80;
+    let notary_with = |disk_bytes| MachineModel { disk_bytes, ..MachineModel::NOTARY };
+    let notaries = [(); 4].map(|()| grid.add_notary(notary_with(7 * mapper_bytes)));
+    add(&mut grid, WORKERS as usize, MachineModel::HOME);
+    notaries.into_iter().for_each(|it| grid.set_machine(it, notary_with(mapper_bytes * 3 / 4)));
+    grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, Spread::Pieces(1)));
+    let job = grid.submit(model().with_audit_rate(1.0));
+    wait(&mut grid, |grid| grid.totals().full_disks > 0);
+    let began = grid.now();
+    wait(&mut grid, |grid| pass(grid, job).is_some());
+    let took = grid.now() - began;
+    finish(&mut grid, job);
+    assert!(took < MINUTE, "{took:?}, and {:?} in all", grid.now() - began);
+}
+
 /// Each run that fetches a worker's copy of its split may turn to the notaries, so hundreds at once would drown their link.
 #[test]
 fn few_of_a_new_pass_fetch_copies_at_once_however_many_workers_are_free() {
