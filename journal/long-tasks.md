@@ -11,7 +11,7 @@
 3. A rival is expected to take the geometric mean of what the first run had taken and the fuel's time.
 4. An audit is held to its own task's first run, if that was longer than the median. So is a restoration.
 5. A silent worker is waited for as long as it has computed, and not as long as the median. The lease still ends that.
-6. An audit's clock stands while earlier attempts of its job take its worker's cores. It gets no discount for idle cores.
+6. An audit's clock stands while earlier attempts of its job take its worker's cores. It gets no discount for idle cores. [Two late audits in a row](runs/check-of-pipelines.md) end that.
 
 Rules 1 to 5 need a declared budget, so the k-mer job never meets them. Rule 6 replaces an allowance that was worked out from the stage's *shortest* task.
 

@@ -62,7 +62,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             let made = state.attempts[&id].cost.uplink as f64;
             state.fleet.update(runner, |runner| {
                 runner.uplink.add_unsent(made);
-                runner.is_stalling = false;
+                (runner.is_stalling, runner.audits_missed) = (false, 0);
             });
             // An output that is lost again and again ends up on a notary.
             if kind == AttemptKind::Restore {

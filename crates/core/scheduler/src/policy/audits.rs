@@ -14,7 +14,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, eviction, needs, outsized, sources, splits};
+use super::{estimate, eviction, needs, outsized, redo::attempts, sources, splits};
 use crate::{
     ProposalId,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, SPECULATION_MARGIN},
@@ -30,7 +30,7 @@ pub(crate) enum AuditStep {
     Assign(NodeId),
     /// The auditor is between coordinators.
     AwaitReturn,
-    /// The auditor's disk is too full or its NAT too strict, and the job can finish without this audit.
+    /// The auditor's disk is too full or its NAT too strict, and the job can finish without this audit. Or its scratch files will soon make room.
     AwaitRoom,
     /// The workers that have its input are busy sending that to its fellow auditors.
     AwaitTurn,
@@ -195,12 +195,30 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         // output anyway, the audit waits for room, and is dropped once the seal is done.
         Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
         Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
+        Some(worker) if has_scratch_in_use(state, job, worker) && lacks_room(worker) => AuditStep::AwaitRoom,
         Some(worker) if eviction::is_closed_to(state, job.id, worker) => AuditStep::End(Silence::Starved),
         Some(worker) => AuditStep::Assign(worker.id()),
         None if cannot_run(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,
         None => AuditStep::End(Silence::Unanswered),
     }
+}
+
+/// Whether the worker has runs of this job whose scratch files take room that their end will free. A disk may have room for fewer of those than the
+/// worker has cores. They are timed, so the wait has an end.
+fn has_scratch_in_use(state: &State, job: &Job, worker: &RunnerState) -> bool {
+    let has_scratch = |stage| state.stage(job.id, stage).declared_scratch_bytes > 0;
+    let is_timed_run = |it: &AttemptState| {
+        it.job == job.id
+            && it.kind.runs_kernel()
+            && !it.is_late
+            && has_scratch(it.task.stage)
+            && attempts::unhindered_since(state, job, it).is_some()
+            && needs::can_fetch(state, job, it.task, it.kind)
+    };
+    (0..job.stages.len() as u8).any(has_scratch)
+        && worker.works_through_audits()
+        && worker.attempts.iter().any(|id| is_timed_run(&state.attempts[id]))
 }
 
 /// Whether each worker that has a task's part of the input is already sending it to an auditor. If all of a proof's auditors asked the producer at once, most

@@ -87,6 +87,8 @@ pub(crate) struct RunnerState {
     pub is_on_probation: bool,
     /// One of its attempts has run late, and it has finished none since.
     pub is_stalling: bool,
+    /// How many of its audits have run late since it last finished an attempt.
+    pub audits_missed: u8,
     /// It gets no work, because its account has as many other workers at work as it may (`policy::sybils`).
     pub is_over_limit: bool,
     /// Counts the runners that came before it.
@@ -143,6 +145,7 @@ impl RunnerState {
             suspect_since: None,
             is_on_probation: false,
             is_stalling: false,
+            audits_missed: 0,
             is_over_limit: false,
             arrival: 0,
             uplink: UplinkEstimate::default(),
@@ -194,6 +197,12 @@ impl RunnerState {
     /// gradually, and a draw among the connected would favour the attackers.
     pub(super) fn is_willing(&self) -> bool {
         self.cores > 0 && !self.leaving
+    }
+
+    /// Whether its audits may wait for its other attempts. One late audit may have been a long task. After two, each of the rest
+    /// would probably cost a whole wait too.
+    pub fn works_through_audits(&self) -> bool {
+        self.audits_missed < 2
     }
 
     pub fn takes_work(&self) -> bool {

@@ -241,6 +241,7 @@ fn give_rival(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId, wait
     let accounts = state.fleet.eligible_accounts().len();
     state.stage_mut(job.id, task.stage).count_speculation(account, accounts);
     if kind == AttemptKind::Audit {
+        state.fleet.update(runner, |runner| runner.audits_missed = runner.audits_missed.saturating_add(1));
         // An auditor can have no rival, because only the ledger's draw may name one.
         return attempts::end_late_or_given_up(state, ledger, id);
     }

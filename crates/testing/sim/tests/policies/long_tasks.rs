@@ -164,3 +164,16 @@ fn audits_that_wait_for_a_core_do_not_go_to_a_notary() {
     let seconds = [&[300.0][..], &[20.0; 11]].concat();
     assert_eq!([cost(12, &[20.0; 12], 11).1, cost(12, &seconds, 11).1], [0.0; 2]);
 }
+
+#[test]
+fn a_stallers_many_audits_are_not_waited_for_one_after_another() {
+    let [honest, stalled] = [Behaviour::Honest, Behaviour::Stalls].map(|behaviour| {
+        let mut grid = one_core_each(7);
+        grid.add_worker(MachineModel { cores: 1, ..MachineModel::HOME }, behaviour);
+        grid.step();
+        let (began, job) = (grid.now(), grid.submit(tasks_of(&[0.2; 200], 5.0, 4)));
+        finish(&mut grid, job);
+        grid.now() - began
+    });
+    assert!(stalled < 2 * honest, "{stalled:?} against {honest:?}");
+}

@@ -175,7 +175,9 @@ pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &Attemp
 /// Whether the attempts of its job that were given to its worker earlier take all of that one's cores. A late audit gets no rival, and goes to a
 /// notary, so its clock starts after them. Only those count whose own clocks run, so a worker cannot stop it by never ending one.
 fn waits_for_a_core(state: &State, job: &Job, attempt: &AttemptState) -> bool {
-    let Some(worker) = state.fleet.get(attempt.runner) else { return false };
+    let Some(worker) = state.fleet.get(attempt.runner).filter(|it| it.works_through_audits()) else {
+        return false;
+    };
     let is_timed = |it: &&AttemptState| {
         it.job == job.id
             && !it.kind.is_background(&job.pipeline, it.task)

@@ -205,6 +205,26 @@ fn an_audit_waits_for_room_only_if_the_job_can_finish_without_it() {
     assert_eq!(next_step(&fixture), AuditStep::End(Silence::Overdue));
 }
 
+#[test]
+fn a_proofs_audit_waits_only_for_room_that_its_jobs_scratch_files_have() {
+    let mut fixture = Fixture::with_scratch(DISK_BYTES * 2 / 3);
+    fixture.commit(0, MAPPER, MB);
+    fixture.log_draw(MAPPER, &[AUDITOR.into(), 2]);
+    let next_step = |fixture: &Fixture| {
+        audits::next_step(&fixture.state, &fixture.job, MAPPER, AccountId(AUDITOR.into()))
+    };
+    let earlier = fixture.begin(AUDITOR, MAPPER, AttemptKind::Restore);
+    assert_eq!(next_step(&fixture), AuditStep::AwaitRoom);
+    fixture.change(AUDITOR, |worker| worker.disk_bytes = 2 * DISK_BYTES);
+    assert_eq!(next_step(&fixture), ASSIGN);
+    fixture.change(AUDITOR, |worker| worker.disk_bytes = DISK_BYTES);
+    fixture.change(AUDITOR, |worker| worker.audits_missed = 2);
+    assert_eq!(next_step(&fixture), ASSIGN, "a staller would be given its audits one at a time");
+    fixture.change(AUDITOR, |worker| (worker.disk_bytes, worker.audits_missed) = (MB, 0));
+    fixture.state.end_attempt(earlier);
+    assert_eq!(next_step(&fixture), ASSIGN);
+}
+
 /// Ten accounts, of which two cannot be connected to. A reducer that reads 100 MB has its output.
 fn before_a_narrowed_draw(hostile_share: f64) -> Fixture {
     let risk = Risk { hostile_share, ..Risk::default() };
