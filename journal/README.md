@@ -242,6 +242,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
 | [check-of-studies](runs/check-of-studies.md) | An independent check of studies, sheets and trimming, also under faults. |
+| [check-of-pipelines](runs/check-of-pipelines.md) | An independent check of audits, scratch files, the seals and the store. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 
