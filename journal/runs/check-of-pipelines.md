@@ -24,6 +24,8 @@ Each has a test that fails without its mend. Reading found the first and the las
 | The tally with AVX2 | Read, and its machine code has no register of AVX-512. No notary was run on such a processor. |
 | Uploads and the store | One of five notaries was paused for 96% of each upload's first ten seconds. A second, or the client, was killed meanwhile. Then three notaries lost their disks in turn. All results verified, and all kept inputs gave their roots again. So they did on a grid that was half of 0.8.0. |
 
+With the mends, the record of what clients saw was taken again: 28 jobs on 16 workers, with liars, churn, a killed leader, and a killed and a paused notary. All nine promises held.
+
 A job whose scratch files fit on no worker, and in no notary's *free* room, waits and says why. Another job passed it.
 
 ## Not tried
