@@ -34,11 +34,12 @@ Commit c5922bff, with 1,001 workers on 143 hosts, 20 liars, 40 notaries of one c
 
 | Cause | Mend | By itself |
 |---|---|---|
-| A notary's full disk halved a pass, because "after the notaries there is nobody else to turn to". There were 39 others. | Up to five are tried first. | A simulated job with one full notary of four has no passes, where it had three. |
+| A notary's full disk halved a pass, because "after the notaries there is nobody else to turn to". There were 39 others. | Others are tried first. [An independent check](check-of-pipelines.md) found that our first mend tried them without end. | A simulated job with one full notary of four has no passes, where it had three. |
 | [The window on mappers](../work-in-time.md) left out all whose split some worker had. But if that worker is slow, they ask a notary. | Runs that fetch a worker's copy have a window of their own. | After a halving, 36 such runs begin at once, and not 275. In a tenth of this job, halved by force, the input leaves 1.02 times, and not 1.07. |
 | With one of the three probed notaries off, the governor believed the slower of the other two. | It believes the quicker. | On the modelled line, with one of those two busy, a worker uses over 70%, and not 5%. |
 | [Probes](../probe-rounds.md) filled three notaries' cores. | Workers that trickle rest. | It changes little below 4,000 workers. |
-| [The upload's window](../full-link.md) narrowed against the quickest notary. | See there. | |
+| Those three were slow, one of them was the site's only lender, and [the upload's window](../upload-past-slow-notaries.md) took their delays for a full link. | Two lenders, and a window that counts only the parts on the link. | See there. |
+| Graph tasks that waited for their worker's core counted as late, and went to notaries. | They may wait. | 200 such runs fell to none, in a simulated test. |
 
 The first cause is certain, from that notary's log. The second and third are inferred, and then shown in models. **The simulator does not collapse even when we force the halving.** It has no governor, no packets and no sessions on the link, so there 3,000 downloads only share it.
 

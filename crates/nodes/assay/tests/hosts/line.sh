@@ -24,20 +24,17 @@ full() {
         $1 - time[from + 1] >= 1 && ($2 - bytes[from + 1]) / ($1 - time[from + 1]) > 0.8 * rate { print $3 }' "line-$1"
 }
 has_been_full() { (($(full "$1" | wc -l) >= 30)); }
-# await_full N: a failure shows whether the job still had bytes to send.
-await_full() { (eventually has_been_full "$1") || fail "$(assay job explain "$(cat job)"; tail "line-$1")"; }
-# On a busy machine, a whole job can pass at just under the full rate. So another follows.
-keep_busy() { while submit reads.fa >job.next && mv job.next job && assay job wait "$(cat job)"; do :; done >/dev/null 2>&1; }
+# await_full N JOB: a failure shows whether the job still had bytes to send.
+await_full() { (eventually has_been_full "$1") || fail "$(assay job explain "$2"; tail "line-$1")"; }
 workers_bytes() { on "pc$1" nft list counter ip pc worker | awk '/bytes/ { print $4 }'; }
 
 # A busy machine makes a worker send less, and so can only make this wait longer.
 is_a_good_guest() {
-    local feeder queued before began share
+    local job queued before began share
     reads reads.fa 24000000
-    keep_busy &
-    feeder=$!
+    job=$(submit reads.fa)
     watch_line "$1" &
-    await_full "$1"
+    await_full "$1" "$job"
     kill $!
     queued=$(full "$1" | sort -n | awk '{ all[NR] = $1 } END { print all[int(NR / 2)] }')
     say "while pc$1 filled its line, its owner waited $((queued * 1000 / RATE)) ms at the median"
@@ -54,9 +51,9 @@ is_a_good_guest() {
     ((share <= 15)) || fail "the worker does not yield"
     watch_line "$1" &
     sleep 1
-    await_full "$1"
-    kill $! "$feeder"
-    assay job cancel "$(cat job)" >/dev/null 2>&1 || true
+    await_full "$1" "$job"
+    kill $!
+    assay job cancel "$job" >/dev/null 2>&1
 }
 
 init_grid
