@@ -2,7 +2,7 @@
 
 - **Question.** The first user's job had only been simulated, and our real benchmark has a twentieth of her link. Where does the time go at full size, and on a real 1 Gbit/s?
 - **Answer.** In the operator's inbound link. The job takes 1.15 to 1.21 times the least that its bytes need there, and the volunteers mostly wait for it. Only fewer bytes can gain more than a sixth.
-- **Status.** Current. **The full size is simulated.** It takes over six hours, and we cannot rent 25,000 machines. The largest real run that ended has a fortieth of the reads, on the whole link.
+- **Status.** Current. **The full size is simulated.** It takes over six hours, and we cannot rent 25,000 machines. The largest real run that ended has [a twentieth of the reads](#one-terabyte-behind-routers), on the whole link. With faults it took 1.46 times that least.
 
 ## The table
 All runs have `ocean` reads, 2% liars and churn. The **limit** is the bytes that must come in, over the link's rate: the upload, and then what the seals read. Neither can overlap the other, since both use that link.
@@ -68,6 +68,29 @@ The 123 s over the limit are these:
 | 33 | 3.9 GB that came in twice, or for audits, timings and the notaries' own runs. |
 
 In the simulation the link is 93% full, which is all that headers leave, from the first minute until a quarter of an hour before the end. It has 2,405 s of further bytes, and is idle for 650 s.
+
+## One terabyte, behind routers
+[This run](runs/first-users-terms.md#1-tb-it-ended) is later than those above: commit 3ebdbf4f, 1,000 workers, and a link of 950 Mbit/s that routers enforce. Trusted machines failed between 994 and 1,234 s. It took 1,768 s, and its limit is 1,213.
+With the same mends, [the simulated 20 TB](runs/the-links-last-tenth.md) take 6.2 hours.
+
+| Until | s | Payload in; out, Mbit/s | Notaries' hosts: cores; waiting for disk | Workers: computing; sending; receiving | Waiting with a task; with none | Workers' hosts: cores |
+|---|---|---|---|---|---|---|
+| 90% of the mappers were done | 683 | **882**; 856 | 62%; 0.8% | 4%; 12%; 4% | 35%; 42% | 41% |
+| The acknowledgement | 850 | 482; 735 | 60%; 1.7% | 5%; 18%; 5% | 42%; 25% | 51% |
+| 90% of the reducers were done | 1,431 | 599; 206 | 74%; 0.7% | 10%; 25%; 5% | 25%; 19% | 75% |
+| 90% were sealed | 1,651 | 779; 176 | **90%**; 0.8% | 6%; 18%; 3% | 26%; 47% | 52% |
+| The end | 1,768 | 383; 45 | 69%; 2.3% | 4%; 19%; 3% | 9%; 72% | 43% |
+
+| Seconds: median, slowest 1% | Queueing | Fetching | Computing | Waiting for its check |
+|---|---|---|---|---|
+| Mappers, the first 90% | 15, 43 | 35, 102 | 2.5, 8.9 | 2.5, 46 |
+| Mappers, the last tenth | 1.1, 155 | 71, 165 | 7.3, 29 | 3.2, 156 |
+| Reducers, the first 90% | 89, 854 | 152, 903 | 4.6, 27 | 47, 280 |
+| Reducers, the last tenth | 97, 471 | 155, 415 | 4.6, 23 | 285, 398 |
+| Graph tasks, the first 90% | 8.5, 64 | 0 | 2.0, 11 | 40, 271 |
+| Graph tasks, the last tenth | 7.6, 289 | 0 | 1.5, 9.2 | 265, 375 |
+
+Again the last waited for the notaries, and computed no longer than the rest.
 
 ## What stands in the way
 1. **The upload, 43% of the wait.** In one window, grouped reads take 0.099 bytes a base. This run's took 0.151, since its client had 17 GB of scratch space for 66 GB, and sent plain parts while it read.

@@ -50,5 +50,5 @@ So 64 million pieces fit notaries of 2 GB. The ledger takes no more, and that is
 We first gave them 6,400. That left an early job 10,000 mappers, and a test showed that its last ones would then take 23 GB of a disk of 20.
 
 ## What is left
-- A pipe of unknown size gets at most 3,840 reducers, and on a fleet of 2,000 it gets that many however short it is. `--input-size` avoids both.
+- A pipe of unknown size gets at most 3,840 reducers, and on a fleet of 2,000 it gets that many however short it is. `--input-size` should avoid both, but [a real run](runs/first-users-terms.md#1-tb-it-ended) that gave it got 3,840 too.
 - The widths are no narrower where the link is wide and the workers' cores are the limit.

@@ -1,5 +1,9 @@
 # Terabytes on the first user's terms
 
+- **Result.** The first run, of 2 TB, **collapsed** after its upload. With its causes mended, **1 TB ended in 29 minutes with no help,** through a killed leader, a slow notary and two losses of power.
+  That is 1.46 times the least that its bytes need on the link, and half as long again as the simulator said.
+- **Not shown.** 2 TB was not run again, and **20 TB is still owed.**
+
 Each question was written before its run.
 
 | Run | Question | We predict | Stop it if |
@@ -58,6 +62,57 @@ An independent check held the clients' record against nine promises. **Eight hel
 | After their restart | 70 | 13 | 31 |
 | From a minute before the collapse | 20 | 145 | 354 |
 
-### Workers at their limit of memory
-Of 2,079 workers, one restarted, at 1.5 GB. It was a liar of the lab's that forges a reducer's output, and it did so as the first reducers finished. No honest worker passed 1,140 MB.
-The earlier runs had about as many restarts as liars, so that may be their cause too. We did not record who restarted then.
+## 1 TB: it ended
+Commit 3ebdbf4f, with 1,000 workers on 125 hosts, 20 liars, and 24 notaries with 27 cores. A tenth of the workers was replaced every 170 s, so 1,048 left during the job. It took **1,768 s,** and the run cost about 215 core-hours with its check.
+VERDICT
+
+| Seconds | What happened | The link in; out, Mbit/s |
+|---|---|---|
+| to 780 | The upload of 77 GB. **It used 97% of the link,** where the last run's used 79% before its faults. | 922; 889 |
+| to 950 | The notaries read every part again, and acknowledged at 851. The last mappers ended at 908, and no reducer could finish before them. | **116**; 362 |
+| to 1,234 | The seals began. We cut one notary's line to 8 Mbit/s for 240 s, killed the leader for 40 s, and cut the power of a notary and a coordinator for 45 s. | 811; 381 |
+| to 1,720 | The rest of the seals. The notaries' hosts were 75 to 90% busy, so their cores may have been the limit. | 751; 217 |
+| to 1,768 | The last seals, and the summary. | 113; 18 |
+
+| | Real | Simulated |
+|---|---|---|
+| Seconds; of those, until it was acknowledged | 1,768; 851 | 1,152; 480 |
+| The least for its 77 GB of input and 67 GB for the seals, at 950 Mbit/s | 1,213 | |
+| Times that the input was sent | **1.39** | 1.10 |
+| Outputs made again; tasks run by notaries | 6,452; 101 | 1,856; 111 |
+| ETAs within a quarter of the time left | 52% | 23% |
+| A request for the status: median; slowest 1% | 56; 238 ms | |
+
+**The simulator's error is -35%,** and 371 of those 616 s are in the upload. We told it 0.17 bytes a base, but its upload is quicker than the link allows for that, so it was probably not given this job's link or bytes. We did not settle which. After the acknowledgement the error is -27%, with none of the faults simulated.
+
+    profile tidewater-1g 1 --workers 1000 --cores 1 --notaries 24 --notary-cores 1 --upload-cores 8 --bases 480000000000 --disk-mb 2900 --churn 2.1 --link-mbit 666 --lie-in 0 --nats 0 0 --assume-bytes 0.17 0.44 0.083 0.057
+
+![The run of 1 TB](first-users-terms.svg)
+
+[Where the time goes](../where-time-goes.md) has its tables. These are still to be mended:
+
+- **The inbound link idles for 170 s around the close.**
+- **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. The cause is not traced.
+- About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. We did not find out which, or why.
+- The notary with the small disk was full from 15 s after its restart, and was still given work. It gave up 144 attempts.
+- An interrupted `job fetch --only` began again from nothing.
+
+### What clients saw of it
+An independent check held the clients' record against nine promises. **All nine held.** All 91 small jobs equalled the reference, and all 265 fetched results verified. No job was lost or doubled, and no status went backward. All 17 convicted workers had lied. The coordinators were silent for 7 s at most.
+
+The main job finalized, but this check has no reference for it. One of 18 liars, with one lie in it, was not convicted. During the faults up to 21 of 24 notaries were not ready. The one that lost power stayed unready: its disk was full.
+
+| Submitted | Small jobs | Median, s | Slowest, s |
+|---|--:|--:|--:|
+| During the main upload | 45 | 11 | 25 |
+| After it, before the faults | 7 | 9 | 50 |
+| Slow notary, leader killed, power lost | 12 | 22 | 53 |
+| After the faults | 27 | 13 | 28 |
+
+## Workers at their limit of memory
+At 2 TB one of 2,079 workers restarted, at 1.5 GB. It was one of the lab's liars, and it did so as the first reducers finished. At 1 TB none restarted, and the only three that passed 1.1 GB were liars too.
+The earlier runs had about as many restarts as liars, so forging may be their cause as well. We did not record who restarted then.
+
+## For 20 TB
+On one machine, 18 Gbases from eight sources ended in two passes and 47 s, on disks that held three quarters of the shuffle. Its sources need `--no-grouping` if they run on the notaries' machines, whose disks the scratch files would share.
+A notary with 24 GB free gives 6.9 GB of the room that `cluster status` counts, and the job needs about 2,260 GB. So 330 such notaries can take it, or 322 if it declares 19 TB.
