@@ -72,6 +72,7 @@ The glossaries of [the manual](../docs/glossary.md) and of [the code](../contrib
 | [read-trimming](read-trimming.md) | Trimming adapters and tails of G, beside fastp. |
 | [long-tasks](long-tasks.md) | A long task is not a slow worker. |
 | [narrowed-draws](narrowed-draws.md) | Keeping full audits off the operator's link. |
+| [packed-parts](packed-parts.md) | Compressing a pipeline's parts. It was built, and is not in the product. |
 | [scratch-files](scratch-files.md) | Scratch files that cannot tell one PC from another. |
 | [assembly](assembly.md) | Assembly, a job on which the grid saves its operator's CPU. |
 | [cheats](cheats.md) | Why random lies cannot test a witness, and what `pipeline check` asks for instead. |

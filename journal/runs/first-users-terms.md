@@ -63,8 +63,8 @@ An independent check held the clients' record against nine promises. **Eight hel
 | From a minute before the collapse | 20 | 145 | 354 |
 
 ## 1 TB: it ended
-Commit 3ebdbf4f, with 1,000 workers on 125 hosts, 20 liars, and 24 notaries with 27 cores. A tenth of the workers was replaced every 170 s, so 1,048 left during the job. It took **1,768 s,** and the run cost about 215 core-hours with its check.
-VERDICT
+Commit 3ebdbf4f, with 1,000 workers on 125 hosts, 20 liars, and 24 notaries with 27 cores. A tenth of the workers was replaced every 170 s, so 1,048 left during the job. It took **1,768 s,** and the run cost 226 core-hours with its check.
+The result agrees with an independent count: the total of 376,968,320,206 k-mers, and 429,661 sampled ones. Its root is 1f0f3bba, with seed 76.
 
 | Seconds | What happened | The link in; out, Mbit/s |
 |---|---|---|
