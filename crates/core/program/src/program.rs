@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::Piece;
-use assay_dataflow::{Pipeline, ProgramRef, ResultSize, TaskId};
+use assay_dataflow::{PartContents, Pipeline, ProgramRef, ResultSize, TaskId};
 
 use crate::{CutError, CutOptions, Emit, IdleCores, InputFile, InputSummary, Preemptor, Scratch, Seal};
 
@@ -25,6 +25,11 @@ pub trait Catalog: Send + Sync {
     /// [`Fault::Rejected`] for whatever can already be seen to be wrong.
     fn validate(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
         if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
+    }
+
+    /// What a part of an upload holds, if that can be told without loading the program's modules. A malformed one gives [`Fault::Rejected`].
+    fn contents_of(&self, _draft: &Pipeline, _part: &Piece) -> Result<Option<PartContents>, Fault> {
+        Ok(None)
     }
 
     /// How much a job of this pipeline is likely to store of its outputs, at most.

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use assay_commitment::Piece;
-use assay_dataflow::{Pipeline, ProgramRef, ResultSize};
+use assay_dataflow::{PartContents, Pipeline, ProgramRef, ResultSize};
 use assay_program::{Catalog, Fault, InputUse, Program};
 use assay_sandbox::Sandbox;
 
@@ -47,6 +47,10 @@ impl Catalog for BuiltInCatalog {
             assay_sandbox::NAME => self.sandbox.validate(pipeline, at_hand),
             _ => self.load(pipeline, &[]).map(drop),
         }
+    }
+
+    fn contents_of(&self, draft: &Pipeline, part: &Piece) -> Result<Option<PartContents>, Fault> {
+        self.sandbox.contents_of(draft, part)
     }
 
     fn result_size(&self, draft: &Pipeline) -> ResultSize {

@@ -1,4 +1,4 @@
-//! Which version of the k-mer program a new job gets, on a grid that may be in the middle of an upgrade.
+//! Which version of its program a new job gets, on a grid that may be in the middle of an upgrade.
 
 use assay_api::{Cause, ClusterStatus, DatasetContents, NodeState};
 use assay_dataflow::ProgramRef;
@@ -33,6 +33,25 @@ impl Client {
         Ok(())
     }
 
+    /// Raises a pipeline's version to the one that reads packed parts, if its `datasets` may have such, or all but a few workers can read them.
+    /// Auditors are drawn whatever version they have, and each that lacks it sends a task to a notary.
+    pub(crate) async fn fit_sandbox(
+        &self,
+        program: &mut ProgramRef,
+        datasets: &[&DatasetContents],
+    ) -> Result<(), Error> {
+        use assay_sandbox::{NAME, PLAIN_VERSION, VERSION, packed};
+        if program.name != NAME || program.version != PLAIN_VERSION {
+            return Ok(());
+        }
+        let is_needed = datasets.iter().flat_map(|it| &it.packed_by).any(packed::is_read_by);
+        let is_common = |(new, all): (u64, u64)| 100 * new >= 99 * all;
+        if is_needed || self.workers_with(NAME, [VERSION, PLAIN_VERSION]).await?.is_some_and(is_common) {
+            program.version = VERSION;
+        }
+        Ok(())
+    }
+
     /// Refuses to `act` while a host of 0.8.0 may be left, which would ignore the request.
     pub(crate) async fn require_release_9(&self, act: &str) -> Result<(), Error> {
         if self.active_format().await? < FORMAT_WITH_VERSION {
@@ -61,9 +80,22 @@ impl Client {
 
     /// A job runs only on the workers that have its version, so the new one waits until half of them do.
     async fn version_in_use(&self) -> Result<u32, Error> {
+        let workers = self.workers_with(NAME, [VERSION, UNGROUPED_VERSION]).await?;
+        Ok(if workers.is_some_and(|(new, all)| 2 * new >= all) { VERSION } else { UNGROUPED_VERSION })
+    }
+
+    /// How many workers have a program's new version, and how many the one before. `None` while some server may lack the new one.
+    async fn workers_with(&self, name: &str, versions: [u32; 2]) -> Result<Option<(u64, u64)>, Error> {
+        let workers = |cluster: &ClusterStatus| -> (u64, u64) {
+            versions
+                .map(|version| {
+                    cluster.workers_by_program.get(&format!("{name} {version}")).copied().unwrap_or(0)
+                })
+                .into()
+        };
         let cluster = self.cluster_with_format().await?;
         if cluster.format < FORMAT_WITH_VERSION {
-            return Ok(UNGROUPED_VERSION);
+            return Ok(None);
         }
         let (mut new, mut all) = workers(&cluster);
         // One coordinator's workers are a fair sample, unless the fleet is so small that it has none.
@@ -77,12 +109,6 @@ impl Client {
             (new, all) =
                 others.iter().flatten().map(workers).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         }
-        Ok(if 2 * new >= all { VERSION } else { UNGROUPED_VERSION })
+        Ok(Some((new, all)))
     }
-}
-
-/// How many of one coordinator's workers have the new version, and how many have the one before.
-fn workers(cluster: &ClusterStatus) -> (u64, u64) {
-    let with = |version| cluster.workers_by_program.get(&format!("{NAME} {version}")).copied().unwrap_or(0);
-    (with(VERSION), with(UNGROUPED_VERSION))
 }

@@ -303,8 +303,10 @@ impl JobPlanner for UserPipeline {
         CutOptions::new(self.part_bytes)
     }
 
-    fn finish(&self, _: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
-        self.with_parts(part_sizes)
+    fn finish(&self, draft: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
+        let mut pipeline = self.with_parts(part_sizes);
+        pipeline.program.version = draft.program.version;
+        pipeline
     }
 
     fn choices(&self) -> String {

@@ -18,6 +18,7 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
+use assay_sandbox::packed;
 use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
@@ -181,6 +182,7 @@ impl Client {
         let samples = request.samples(&measured);
         let mut draft = valid(request.draft(&samples, fleet))?;
         self.fit_version(&mut draft.program, &request.datasets).await?;
+        self.fit_sandbox(&mut draft.program, &request.all_datasets()).await?;
         request.check_can_recut(&draft, catalog)?;
         if let Some(doubted) = request.all_datasets().into_iter().find(|it| !it.read_as_today) {
             self.check_doubted(&format!("dataset {}", doubted.dataset.id), request.room.assume_sound).await?;
@@ -371,7 +373,15 @@ impl Client {
                     return Ok(());
                 }
             };
-            let (names, inputs) = Cutter::start(program, files, cutting, options, progress).names().await?;
+            let (names, inputs) = Cutter::start(
+                (program, packed::is_read_by(&upload.draft.program)),
+                files,
+                cutting,
+                options,
+                progress,
+            )
+            .names()
+            .await?;
             let (parts, _) = request.arrange(names.into_iter().map(|name| (name, name.bytes)));
             let is_order_free = upload.draft.program.name == assay_tidewater::NAME;
             let is_same = PieceTable(parts).root().0 == submitted
@@ -518,7 +528,8 @@ async fn stored_bytes_min(
     warn(progress, &format!("{doubt}. It is read first, to find out"));
     let cutting = request.cutting(draft, &MeasuredInput::Files(files));
     let (options, read) = (ReadOptions { checksums: false, ..options.clone() }, ProgressBar::hidden());
-    let cutter = Cutter::start(program, files, cutting, &options, &read);
+    let cutter =
+        Cutter::start((program, packed::is_read_by(&draft.program)), files, cutting, &options, &read);
     Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))
 }
 

@@ -42,7 +42,7 @@ pub(crate) async fn check(
         "once unpacked, the input may be too large for this pipeline. It is read first, to find out",
     );
     let options = ReadOptions { checksums: false, ..request.options.clone() };
-    let cutter = Cutter::start(program, files, cutting, &options, &ProgressBar::hidden());
+    let cutter = Cutter::start((program, false), files, cutting, &options, &ProgressBar::hidden());
     let (parts, bytes) = cutter.count_up_to(PARTS_MAX as usize).await?;
     // If the counting has stopped short, the guess gives the better advice.
     let bytes = if parts > PARTS_MAX.into() { bytes.max(guess) } else { bytes };

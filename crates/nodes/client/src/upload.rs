@@ -27,7 +27,7 @@ use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{ContentSum, JobId};
 use assay_program::{CutError, CutOptions, InputFile, InputSummary, PartPlace, Program};
 use assay_protocol::{StorageAck, placement::score};
-use assay_sandbox::StoredSide;
+use assay_sandbox::{StoredSide, packed};
 use assay_tidewater::Packing;
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
@@ -109,8 +109,9 @@ fn stopped<T>(_: T) -> io::Error {
 }
 
 impl Cutter {
+    /// If it `packs`, a pipeline's parts are compressed.
     pub fn start(
-        program: Arc<dyn Program>,
+        (program, packs): (Arc<dyn Program>, bool),
         files: &[LocalFile],
         cutting: CutOptions,
         options: &ReadOptions,
@@ -123,9 +124,18 @@ impl Cutter {
             if files.is_empty() {
                 return Ok(Vec::new());
             }
-            program.cut(&files, &cutting, &|place, bytes| {
+            let sum = std::sync::Mutex::new(ContentSum::default());
+            let mut read = program.cut(&files, &cutting, &|place, mut bytes| {
+                if packs {
+                    let of_part;
+                    (bytes, of_part) = packed::pack(bytes, cutting.threads)?;
+                    *sum.lock().unwrap() += of_part;
+                }
                 sender.blocking_send(CutPart::new((place, 0), bytes)).map_err(stopped)
-            })
+            })?;
+            // Files share parts, and only the sum over all of them is checked.
+            read.iter_mut().take(1).for_each(|first| first.content_sum += *sum.lock().unwrap());
+            Ok(read)
         });
         Self { parts, thread }
     }
@@ -174,6 +184,8 @@ pub(crate) struct Uploader {
     is_divisible: bool,
     /// Whether notaries are asked what each part holds.
     checks_contents: bool,
+    /// Whether a pipeline's parts are compressed.
+    packs: bool,
     /// How the reads are packed, if the grid can take them grouped.
     groupable: Option<Packing>,
     /// Which of the upload's sources this is, and of how many.
@@ -192,12 +204,14 @@ impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (saved, has_begun, is_waiting) = Default::default();
+        let packs = packed::is_read_by(&upload.draft.program);
         let is_divisible = upload.draft.program.name == assay_tidewater::NAME;
         Self {
             client: client.clone(),
             job: upload.id,
             is_divisible,
-            checks_contents: upload.checks_contents && is_divisible,
+            checks_contents: upload.checks_contents && (is_divisible || packs),
+            packs,
             groupable: Packing::of(&upload.draft.program)
                 .filter(|packing| packing.may_be_grouped && upload.checks_contents),
             source: (0, 1),
@@ -256,7 +270,7 @@ impl Uploader {
                 Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
                 None => {
                     self.send(
-                        Cutter::start(program, files, cutting, options, &self.progress),
+                        Cutter::start((program, self.packs), files, cutting, options, &self.progress),
                         options.threads,
                     )
                     .await

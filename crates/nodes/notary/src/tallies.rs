@@ -154,7 +154,7 @@ impl Notary {
         }
     }
 
-    /// A user's program sums nothing, and cannot be loaded until its modules have come.
+    /// A user's program cannot be loaded until its modules have come.
     async fn decode_contents(
         &self,
         job: JobId,
@@ -162,7 +162,8 @@ impl Notary {
         part: Piece,
     ) -> Result<Option<PartContents>, Error> {
         if !draft.program.attachments.is_empty() {
-            return Ok(None);
+            let (catalog, draft) = (self.catalog.clone(), draft.clone());
+            return self.compute(job, move || Ok(catalog.contents_of(&draft, &part)?)).await;
         }
         let program = self.program(job, draft).await?;
         self.compute(job, move || Ok(program.seal().map_or(Ok(None), |seal| seal.contents_of(&part))?)).await

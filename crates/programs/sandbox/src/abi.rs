@@ -21,7 +21,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use assay_commitment::Piece;
 use assay_program::Fault;
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Linker, Memory, Result, Trap};
@@ -34,7 +33,7 @@ use crate::{
     memory::GuestMemoryLimit,
     process::Process,
     samples::SampleTable,
-    streams::{Inputs, Outputs},
+    streams::{Inputs, Outputs, Tail},
 };
 
 pub const MODULE: &str = "assay";
@@ -93,7 +92,9 @@ pub struct HostState {
     pub sides: Inputs,
     pub samples: Option<Arc<SampleTable>>,
     /// The first of the inputs, if those are parts with labels.
-    pub labelled: Vec<Piece>,
+    pub labelled: Vec<Tail>,
+    /// The size of all inputs, with their labels, if none were packed.
+    pub plain_bytes: u64,
     pub process: Process,
     pub log: GuestLog,
     pub role: GuestRole,

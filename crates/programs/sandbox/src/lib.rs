@@ -37,6 +37,7 @@ mod guest;
 mod interrupt;
 mod log;
 mod memory;
+pub mod packed;
 mod params;
 mod process;
 mod program;

@@ -12,7 +12,7 @@ use crate::{compiling_cost::cost_to_compile, scratch::SCRATCH_BYTES_MAX};
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
 pub const VERSION: u32 = 8;
-/// Release 0.8.0's. It lacks scratch files, so a job that has none keeps it, and runs on that release's workers too.
+/// Release 0.8.0's. It lacks scratch files and packed parts. A job that needs neither keeps it while workers of that release are about.
 pub const PLAIN_VERSION: u32 = 7;
 /// It is kept so that jobs of release 0.3.0 finish. It lets a program try to rewrite an output, and admits more modules.
 pub const LENIENT_VERSION: u32 = 6;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use assay_commitment::Piece;
-use assay_dataflow::{Pipeline, TaskId};
+use assay_dataflow::{PartContents, Pipeline, TaskId};
 use assay_program::{
     Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Preemptor, Program, Seal, Sink,
     Workspace, in_order,
@@ -23,6 +23,7 @@ use crate::{
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
+    packed,
     params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, PLAIN_VERSION, START, SandboxParams, VERSION},
     process::Process,
     samples::{LABEL_BYTES, SampleTable},
@@ -97,6 +98,10 @@ impl Catalog for Sandbox {
 
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Ok(Arc::new(self.load_pipeline(pipeline, attachments)?))
+    }
+
+    fn contents_of(&self, draft: &Pipeline, part: &Piece) -> Result<Option<PartContents>, Fault> {
+        packed::is_read_by(&draft.program).then(|| packed::contents_of(part)).transpose()
     }
 
     fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
@@ -192,10 +197,11 @@ impl LoadedPipeline {
             host.process.scratch =
                 Some(ScratchFiles::new(&workspace.scratch, kernel.scratch_bytes, side_paths)?);
         }
+        let input_bytes = host.plain_bytes;
         let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
             Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
                 "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
-                total_bytes(inputs)
+                input_bytes
             )),
             other => other,
         })?;
@@ -225,11 +231,17 @@ impl LoadedPipeline {
         let command = kernel.command.as_ref().filter(|_| entry.function == START);
         let name = if command.is_some() { &kernel.function } else { &entry.function };
         let samples = self.samples()?;
-        // A seal reads the task's output as further inputs, which have no labels.
-        let has_labels = samples.is_some() && task.stage == self.pipeline.input_stage();
-        let (labelled, plain) = inputs.split_at(if has_labels { own_inputs as usize } else { 0 });
-        let past_label = |part: &Piece| Tail { piece: part.clone(), skipped: LABEL_BYTES as u64 };
-        let tails: Vec<_> = labelled.iter().map(past_label).chain(plain.iter().map(Tail::whole)).collect();
+        // A seal reads the task's output as further inputs, which are no parts.
+        let (parts, others) =
+            inputs.split_at(if task.stage == self.pipeline.input_stage() { own_inputs as usize } else { 0 });
+        let may_be_packed = packed::is_read_by(&self.pipeline.program);
+        let parts: Vec<_> =
+            parts.iter().map(|part| Tail::of_part(part, may_be_packed)).collect::<io::Result<_>>()?;
+        let plain_bytes = parts.iter().map(Tail::bytes).sum::<u64>() + total_bytes(others);
+        let label_bytes = if samples.is_some() { LABEL_BYTES as u64 } else { 0 };
+        let past_labels = parts.iter().map(|part| part.clone().past(label_bytes));
+        let tails: Vec<_> = past_labels.chain(others.iter().map(Tail::whole)).collect();
+        let labelled = if samples.is_some() { parts } else { Vec::new() };
         let mut process = Process::new(command.cloned(), (index, tasks), samples.as_deref(), tails.clone());
         process.may_print = !kernel.chooses_samples;
         process.rewrites.are_ignored = self.pipeline.program.version == LENIENT_VERSION;
@@ -242,7 +254,8 @@ impl LoadedPipeline {
             sides: Inputs::new("side input", self.sides(task.stage)),
             process,
             samples,
-            labelled: labelled.into(),
+            labelled,
+            plain_bytes,
             log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{name} {}", task.index)),
             role,
             interrupts: Interrupts::new(self.preemptor.clone()),

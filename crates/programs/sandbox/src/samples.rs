@@ -10,13 +10,16 @@
 pub mod sheet;
 mod table;
 
-use std::{collections::BTreeSet, io::Read};
+use std::collections::BTreeSet;
 
 use assay_commitment::Piece;
 use assay_program::Fault;
 use serde::{Deserialize, Serialize};
 
-use crate::fault::rejected;
+use crate::{
+    fault::rejected,
+    streams::{Inputs, Tail},
+};
 
 pub const LABEL_BYTES: usize = size_of::<u32>();
 /// The first column.
@@ -91,9 +94,9 @@ impl SampleTable {
     }
 
     /// The sample to which an input part belongs.
-    pub fn sample_of(&self, part: &Piece) -> Result<u32, Fault> {
-        let mut label = Vec::new();
-        part.reader().take(LABEL_BYTES as u64).read_to_end(&mut label)?;
+    pub fn sample_of(&self, part: &Tail) -> Result<u32, Fault> {
+        let mut label = vec![0; part.bytes().min(LABEL_BYTES as u64) as usize];
+        Inputs::new("part", std::iter::once([part.clone()])).read(0, 0, &mut label)?;
         let sample = label.try_into().ok().map(u32::from_le_bytes);
         sample
             .filter(|&it| (it as usize) < self.samples.len())

@@ -12,7 +12,7 @@
 use std::{collections::BTreeSet, io, slice};
 
 use assay_commitment::Piece;
-use assay_dataflow::{ProofMethod, TaskId};
+use assay_dataflow::{PartContents, ProofMethod, TaskId};
 use assay_program::{Fault, Seal, Tallied, Tally, TallyKey, Workspace};
 
 use crate::{
@@ -21,9 +21,9 @@ use crate::{
     allowance::FuelAllowance,
     fault::{OUT_OF_FUEL, rejected},
     guest::Guest,
+    packed,
     params::{FUEL_MAX, SealFunction, SealKind},
     program::LoadedPipeline,
-    streams::total_bytes,
 };
 
 /// Starting a run in fresh memory takes the system as long as this many instructions, even if the seal does nothing.
@@ -44,6 +44,17 @@ impl Seal for LoadedPipeline {
         self.examine(key, FuelAllowance::PART, |run| {
             run.call(SealFunction::Implies, call, slice::from_ref(part), |_| true)
         })
+    }
+
+    /// The part is decoded first, so that a malformed one is refused as such.
+    fn examine_part(
+        &self,
+        key: &TallyKey,
+        part: &Piece,
+    ) -> Result<(Vec<Tally>, Option<PartContents>), Fault> {
+        let contents =
+            packed::is_read_by(&self.pipeline.program).then(|| packed::contents_of(part)).transpose()?;
+        Ok((self.tally_part(key, part)?, contents))
     }
 
     fn tally_output(
@@ -179,20 +190,20 @@ impl SealCalls<'_> {
         let modules = self.modules;
         let entry =
             modules.kernel(task.stage).seal_entry(function).ok_or_else(|| rejected("has no such seal"))?;
-        let earned = self.allowance.earned_by(pieces.len(), total_bytes(pieces));
+        let role = GuestRole::Seal(TallyAccounts::new(self.key, accounts));
+        let mut host = modules.host(&entry, (task, arguments), pieces, role, usize::MAX)?;
+        let earned = self.allowance.earned_by(pieces.len(), host.plain_bytes);
         let declared = modules
             .kernel(task.stage)
             .seal
             .filter(|_| self.funded.insert(task.stage))
             .map_or(0, |it| it.fuel);
         let fuel = (self.fuel + declared).saturating_add(earned).min(FUEL_MAX).saturating_sub(START_FUEL);
-        let role = GuestRole::Seal(TallyAccounts::new(self.key, accounts));
         let guest = Guest { module: &*modules.compile(&entry)?, function: &entry.function, arguments, fuel };
         let named = |fault| match fault {
             Fault::Rejected(why) => Fault::Rejected(format!("in {}, {why}", entry.function)),
             local => local,
         };
-        let mut host = modules.host(&entry, (task, arguments), pieces, role, usize::MAX)?;
         if function == SealFunction::Implies {
             // A part's tally is saved during the upload, and must not depend on what may change before submission.
             host.output_count = 0;

@@ -3,7 +3,7 @@
 use assay_dataflow::{Pipeline, ProgramRef, ResultSize};
 use assay_program::InputUse;
 
-use crate::{file::DEFAULT_OUTPUT_MIB, params::SandboxParams};
+use crate::{file::DEFAULT_OUTPUT_MIB, packed, params::SandboxParams};
 
 /// The guess for a task that declares no `output_mib`, and the most that is guessed for a stage. The default limit says nothing of a
 /// result, and claiming it would have sweeps of many small tasks wait for each other.
@@ -36,6 +36,9 @@ pub fn can_read(reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> 
     let (Some((wanted, samples)), Some((cut, cut_samples))) = (cutting(reader), cutting(packed_by)) else {
         return Err("it was packed for counting k-mers, which keeps neither names nor qualities".into());
     };
+    if packed::is_read_by(packed_by) && !packed::is_read_by(reader) {
+        return Err("its parts are compressed, which needs assay 0.9.0 or later; upgrade assay".into());
+    }
     if wanted != cut {
         return Err(format!("it was cut for a pipeline whose `input` is {cut}, and this one's is {wanted}"));
     }

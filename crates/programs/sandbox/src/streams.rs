@@ -9,7 +9,10 @@ use std::{
 use assay_commitment::{Piece, PieceReader};
 use assay_program::{Fault, Sink};
 
-use crate::fault::rejected;
+use crate::{
+    fault::rejected,
+    packed::{self, RecentBlocks},
+};
 
 const BATCH_BYTES_MAX: usize = 256 << 10;
 const BATCH_WRITES_MAX: usize = 8192;
@@ -21,6 +24,7 @@ pub struct Inputs {
     streams: Vec<Stream>,
     /// The stream that was read last, and a reader of the piece that comes next in it.
     open: Option<(u32, Option<PieceReader>)>,
+    blocks: RecentBlocks,
 }
 
 /// Pieces that are read as one: an input is a single piece, and a large side input or a standard input is many.
@@ -36,22 +40,40 @@ struct Stream {
 #[derive(Clone)]
 pub struct Tail {
     pub piece: Piece,
-    pub skipped: u64,
+    skipped: u64,
+    /// Its plain length, if it is a packed part.
+    unpacked_bytes: Option<u64>,
 }
 
 impl Tail {
     pub fn whole(piece: &Piece) -> Self {
-        Self { piece: piece.clone(), skipped: 0 }
+        Self { piece: piece.clone(), skipped: 0, unpacked_bytes: None }
     }
 
-    fn bytes(&self) -> u64 {
-        self.piece.name().bytes.saturating_sub(self.skipped)
+    pub fn of_part(part: &Piece, may_be_packed: bool) -> io::Result<Self> {
+        Ok(Self {
+            unpacked_bytes: if may_be_packed { packed::plain_bytes(part)? } else { None },
+            ..Self::whole(part)
+        })
+    }
+
+    pub fn past(self, skipped: u64) -> Self {
+        Self { skipped, ..self }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.unpacked_bytes.unwrap_or(self.piece.name().bytes).saturating_sub(self.skipped)
     }
 }
 
 impl Inputs {
     pub fn new(noun: &'static str, streams: impl Iterator<Item = impl IntoIterator<Item = Tail>>) -> Self {
-        Self { noun, streams: streams.map(Stream::new).collect(), open: None }
+        Self {
+            noun,
+            streams: streams.map(Stream::new).collect(),
+            open: None,
+            blocks: RecentBlocks::default(),
+        }
     }
 
     pub fn bytes(&self, input: u32) -> Result<u64, Fault> {
@@ -90,7 +112,14 @@ impl Inputs {
             (&mut self.streams[input as usize], self.open.get_or_insert((input, None)));
         stream.offset = offset;
         while !into.is_empty() {
-            let read = reader.get_or_insert_with(|| stream.reader()).read(into)?;
+            let (tail, at) = stream.position();
+            let read = match tail.unpacked_bytes {
+                Some(bytes) => {
+                    *reader = None;
+                    self.blocks.from(&tail.piece, bytes, at)?.read(into)?
+                }
+                None => reader.get_or_insert_with(|| tail.piece.reader_at(at)).read(into)?,
+            };
             if read == 0 {
                 *reader = None;
             }
@@ -131,10 +160,10 @@ impl Stream {
         self.pieces.partition_point(|&(start, _)| start <= offset)
     }
 
-    /// Reads the piece in which `offset` lies.
-    fn reader(&self) -> PieceReader {
-        let (start, Tail { piece, skipped }) = &self.pieces[self.begun_by(self.offset) - 1];
-        piece.reader_at(skipped + self.offset - start)
+    /// The piece in which `offset` lies, and the place in it.
+    fn position(&self) -> (&Tail, u64) {
+        let (start, tail) = &self.pieces[self.begun_by(self.offset) - 1];
+        (tail, tail.skipped + self.offset - start)
     }
 }
 

@@ -57,6 +57,7 @@ mod memory;
 mod names;
 mod old_settings;
 mod outages;
+mod packed_parts;
 mod packed_witnesses;
 mod pipelines;
 mod public;

@@ -61,7 +61,8 @@ impl Results {
     /// The file that [`expand`](Self::expand) has given this name, if any, as it streams through this machine.
     pub fn streamed(&self, name: &Path) -> Option<LocalFile> {
         let &(job, piece) = self.files.get(name)?;
-        let stored = StoredPieces { purpose: Purpose::Download(job), job, pieces: vec![piece] };
+        let stored =
+            StoredPieces { purpose: Purpose::Download(job), job, pieces: vec![(piece, piece.bytes)] };
         Some(LocalFile::streamed(&self.client, name.display().to_string(), vec![stored], Origin::Result))
     }
 }

@@ -22,8 +22,9 @@ impl LocalFile {
             }
         }
         let own = (contents.dataset.id, contents.dataset.job);
-        let stored = contents.parts.chunk_by(|one, next| homes.get(one) == homes.get(next)).map(|parts| {
-            let &(id, job) = homes.get(&parts[0]).unwrap_or(&own);
+        let parts = Vec::from_iter(contents.sized_parts());
+        let stored = parts.chunk_by(|(one, _), (next, _)| homes.get(one) == homes.get(next)).map(|parts| {
+            let &(id, job) = homes.get(&parts[0].0).unwrap_or(&own);
             StoredPieces { purpose: Purpose::Dataset(id), job, pieces: parts.into() }
         });
         let (name, stored) = (format!("dataset:{}", own.0), stored.collect());

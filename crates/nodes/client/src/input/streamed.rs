@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::ensure;
 use assay_api::notary::{file_range_path, part_range_path};
-use assay_commitment::PieceRef;
+use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::JobId;
 use assay_program::InputFile;
 use backon::{ConstantBuilder, Retryable};
@@ -38,13 +38,14 @@ pub(super) struct StoredPieces {
     pub purpose: Purpose,
     /// The job under whose id they are stored.
     pub job: JobId,
-    pub pieces: Vec<PieceRef>,
+    /// Each with its plain length, which is greater for a packed part.
+    pub pieces: Vec<(PieceRef, u64)>,
 }
 
 impl LocalFile {
     /// The file that is all these pieces, end to end.
     pub(super) fn streamed(client: &Client, name: String, stored: Vec<StoredPieces>, origin: Origin) -> Self {
-        let bytes = stored.iter().flat_map(|it| &it.pieces).map(|piece| piece.bytes).sum();
+        let bytes = stored.iter().flat_map(|it| &it.pieces).map(|(_, bytes)| bytes).sum();
         let (client, runtime, stored) = (client.clone(), Handle::current(), Arc::new(stored));
         let file = InputFile::seekable(name, bytes, move |range| {
             let (reader, mut chunks) = mpsc::channel(CHUNKS_AHEAD);
@@ -75,16 +76,39 @@ async fn send_range(
     for source in stored {
         let admission = through_outages(|| source.purpose.admission(client)).await?;
         let notaries = NotaryPool::new(client, source.purpose, admission);
-        for &piece in &source.pieces {
-            let within = |at: u64| at.saturating_sub(offset).min(piece.bytes);
-            source.send_piece(&notaries, piece, within(range.start)..within(range.end), reader).await?;
-            offset += piece.bytes;
+        for &(piece, bytes) in &source.pieces {
+            let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(offset).min(bytes));
+            if bytes > piece.bytes && start < end {
+                let plain = source.unpacked(&notaries, piece).await?;
+                ensure!(
+                    plain.len() as u64 == bytes,
+                    "a part does not have the size that the grid has recorded"
+                );
+                _ = reader.send(Ok(plain.slice(start as usize..end as usize))).await;
+            } else if start < end {
+                source.send_piece(&notaries, piece, start..end, reader).await?;
+            }
+            offset += bytes;
         }
     }
     Ok(())
 }
 
 impl StoredPieces {
+    async fn unpacked(&self, notaries: &NotaryPool, part: PieceRef) -> anyhow::Result<Bytes> {
+        let (reader, mut chunks) = mpsc::channel(CHUNKS_AHEAD);
+        let sending = async move { self.send_piece(notaries, part, 0..part.bytes, &reader).await };
+        let (sent, chunks) = tokio::join!(
+            sending,
+            stream::poll_fn(|context| chunks.poll_recv(context)).try_collect::<Vec<Bytes>>()
+        );
+        sent?;
+        let packed = chunks?.concat();
+        Ok(tokio::task::spawn_blocking(|| assay_sandbox::packed::unpack(&Piece::from_bytes(packed)))
+            .await??
+            .into())
+    }
+
     /// If the range is the whole piece, this fails unless what was sent has its hash.
     async fn send_piece(
         &self,

@@ -119,6 +119,25 @@ pub(super) fn check_readable(
     check_packing(inputs, false, reader, catalog)
 }
 
+/// Refuses a client of 0.8.0 the datasets that it would copy, if their parts may be compressed. It would take those for records.
+pub(super) fn check_can_unpack(
+    submitter: &Submitter,
+    copied: &[DatasetName],
+    reader: &ProgramRef,
+) -> Result<(), Problem> {
+    let packs = |program: &ProgramRef| matches!((&*program.name, program.version), ("wasm", 8..));
+    for name in copied.iter().filter(|_| !packs(reader)) {
+        // Other checks speak of a dataset that cannot be found.
+        let kept = find_own(submitter, &name.to_string()).into_iter();
+        if kept.flat_map(|it| with_included(&submitter.ledger, it)).any(|input| packs(&input.packed_by)) {
+            return Err(Cause::Invalid.because(format!(
+                "dataset {name} is compressed, which needs assay 0.9.0 or later; upgrade assay"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Fails unless `reader` can read these inputs, and more files too if it `has_files`.
 pub(super) fn check_packing(
     inputs: Vec<&ClosedInput>,

@@ -46,8 +46,9 @@ pub async fn open(
     }
     check_client(&headers, &draft)?;
     // Until then some notary may be of release 0.8.0, or go back to it, and could not read the job's parts.
-    if submitter.ledger.format() < 8 && draft.program.name == "tidewater" && draft.program.version == 7 {
-        return Err(invalid("this grid runs tidewater 7 only after `assay cluster activate`"));
+    let assay_dataflow::ProgramRef { name, version, .. } = &draft.program;
+    if submitter.ledger.format() < 8 && matches!((&**name, version), ("tidewater", 7) | ("wasm", 8)) {
+        return Err(invalid(format!("this grid runs {name} {version} only after `assay cluster activate`")));
     }
     check_name("the key", &key, KEY_BYTES_MAX)?;
     let made = submitter.ledger.id_of_key(&submitter.name, &key).and_then(|id| submitter.ledger.job(id));
@@ -152,7 +153,9 @@ pub(super) fn check_client(headers: &HeaderMap, draft: &Pipeline) -> Result<(), 
 /// Refuses a client of 0.8.0 the key of an upload whose reads may be grouped. It would say only that it lacks the program's version.
 fn check_can_cut(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
     let is_previous = headers.get(USER_AGENT).is_some_and(|name| name.as_bytes().starts_with(b"assay/0.8."));
-    if is_previous && matches!((&*draft.program.name, draft.program.version), ("tidewater", 7..)) {
+    if is_previous
+        && matches!((&*draft.program.name, draft.program.version), ("tidewater", 7..) | ("wasm", 8..))
+    {
         return Err(Cause::Invalid.because("this upload was begun by assay 0.9.0 or later; upgrade assay"));
     }
     Ok(())
@@ -162,10 +165,11 @@ fn check_can_cut(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
 fn terms(
     submitter: &Submitter,
     draft: &Pipeline,
-    UploadRoom { datasets, keep_input, input_bytes, result_bytes, .. }: UploadRoom,
+    UploadRoom { datasets, copied_datasets, keep_input, input_bytes, result_bytes, .. }: UploadRoom,
     catalog: &dyn Catalog,
 ) -> Result<Terms, Problem> {
     datasets::check_readable(submitter, &datasets, &draft.program, catalog)?;
+    datasets::check_can_unpack(submitter, &copied_datasets, &draft.program)?;
     let result = result_bytes.map_or_else(|| catalog.result_size(draft), ResultSize::Given);
     Ok(Terms { datasets, keeps_input: keep_input, input_bytes, result })
 }

@@ -34,6 +34,14 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
         if pipeline.program.name == NAME { Ok(()) } else { self.0.validate(pipeline, at_hand) }
     }
 
+    fn contents_of(
+        &self,
+        draft: &Pipeline,
+        part: &Piece,
+    ) -> Result<Option<assay_dataflow::PartContents>, Fault> {
+        self.0.contents_of(draft, part)
+    }
+
     fn result_size(&self, draft: &Pipeline) -> ResultSize {
         self.0.result_size(draft)
     }
