@@ -113,6 +113,14 @@ The main job finalized, but this check has no reference for it. One of 18 liars,
 At 2 TB one of 2,079 workers restarted, at 1.5 GB. It was one of the lab's liars, and it did so as the first reducers finished. At 1 TB none restarted, and the only three that passed 1.1 GB were liars too.
 The earlier runs had about as many restarts as liars, so forging may be their cause as well. We did not record who restarted then.
 
+## What the mends cost `commons`
+**It got 3% slower,** all of it in the upload. We have not found which change did that. These are `lab bench commons --legs hostile --seed 11`, in turn on a machine that ran nothing else. The last run was cut off for want of time.
+
+| | Seconds | Of those, the upload | Over the roofline | Input sent, times |
+|---|---|---|---|---|
+| Before, ff67251d | 255, 243, 251 | 100, 100, 102 | 1.29, 1.23, 1.26 | 1.18, 1.15, 1.16 |
+| After, e1b8dcd9 | 261, 258 | 108, 110 | 1.32, 1.30 | 1.15, 1.12 |
+
 ## For 20 TB
 On one machine, 18 Gbases from eight sources ended in two passes and 47 s, on disks that held three quarters of the shuffle. Its sources need `--no-grouping` if they run on the notaries' machines, whose disks the scratch files would share.
 A notary with 24 GB free gives 6.9 GB of the room that `cluster status` counts, and the job needs about 2,260 GB. So 330 such notaries can take it, or 322 if it declares 19 TB.
