@@ -1,6 +1,6 @@
 # 0.5.0 against 0.4.0
 
-- **Question.** What did [this release's decisions](../README.md#the-decisions-of-050) gain together, and what has been checked?
+- **Question.** What did [this release's decisions](../../CHANGELOG.md#050) gain together, and what has been checked?
 - **Answer.** With liars and churn, `homes` takes 114 s where it took 168, and `miniature` 267 s where it took 522. Several aims are missed. [The last checks](#on-the-last-code) found nothing lost or wrong.
 
 ## `homes`
