@@ -49,6 +49,17 @@ The reads were 80 Mbases. **The run was stopped** when all mappers were done and
 So 64 million pieces fit notaries of 2 GB. The ledger takes no more, and that is why 100 TB still get only 4,762 reducers on default disks, and at most 6,400 on larger ones.
 We first gave them 6,400. That left an early job 10,000 mappers, and a test showed that its last ones would then take 23 GB of a disk of 20.
 
+## A declared size
+[The real run of 1 TB](runs/first-users-terms.md#1-tb-it-ended) gave `--input-size`, and still got 2,126 mappers and 3,840 reducers. There were two causes. They are worked out from the code, since the run did not record what the client was told of the fleet.
+
+| Cause | Reducers | Mend |
+|---|---|---|
+| The grid was new, so no line had been timed. Each counted as a volunteer's default of 10 Mbit/s, and not as its true 20. The link then carries 100 lines. | 2,400, and not 1,200 | None. The reducers are fixed in the upload's first seconds, before any timing. To assume faster lines would only suit that run. |
+| Pipes were tallied for 3,840 reducers, and the job takes a divisor of that. There is none between 1,920 and 3,840. | 3,840, and not 2,400 | A declared input that falls into that gap is tallied for its own number, rounded up to a multiple of 120. |
+
+So that run would now have **five eighths of its pieces,** and on a grid whose lines are timed it would have had 1,280 reducers already. No declared input gets over 1.5 times the reducers of files, where it could get 1.9 times.
+The rounding leaves divisors for an input that turns out far smaller. We had suspected that the declared size was lost on its way to the planner, and it was not. The gain in seconds is not measured.
+
 ## What is left
-- A pipe of unknown size gets at most 3,840 reducers, and on a fleet of 2,000 it gets that many however short it is. `--input-size` should avoid both, but [a real run](runs/first-users-terms.md#1-tb-it-ended) that gave it got 3,840 too.
+- A pipe of unknown size gets at most 3,840 reducers, and on a fleet of 2,000 it gets that many however short it is. `--input-size` avoids both.
 - The widths are no narrower where the link is wide and the workers' cores are the limit.

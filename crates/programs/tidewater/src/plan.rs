@@ -74,6 +74,8 @@ const SUMMARY_FAN_IN: u32 = 1_024;
 /// and from 2 to 960 each is at most 1.5 times the one before. A part's tallies take 40 bytes for each, which is a third of the
 /// smallest part, so only a fleet that could use more gets twice as many.
 const PIPE_REDUCERS: u32 = 1_920;
+/// A declared input may be tallied for a multiple of this instead. That has divisors too, in case the input is far smaller.
+const DECLARED_REDUCERS_STEP: u32 = 120;
 /// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
 const PIPE_MAPPERS_MIN: u32 = 16;
 
@@ -218,7 +220,14 @@ pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -
 pub fn draft_for_declared(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> Pipeline {
     let wanted = draft(params, bases, fleet, overrides).pipeline;
     let mappers = overrides.mappers.or(Some(wanted.stage(COUNT).tasks.max(PIPE_MAPPERS_MIN)));
-    let reducers = overrides.reducers.or(Some(wanted.stage(SHUFFLE).tasks.max(fleet.pipe_reducers())));
+    let (wanted, most) = (wanted.stage(SHUFFLE).tasks, fleet.pipe_reducers());
+    // No divisor lies between a number and its half, so such a job would get up to twice the reducers that it should.
+    let tallied = if fewest_for(wanted) > most / 2 {
+        wanted.next_multiple_of(DECLARED_REDUCERS_STEP).min(most)
+    } else {
+        most
+    };
+    let reducers = overrides.reducers.or(Some(tallied.max(wanted)));
     draft_for_pipes(params, fleet, Overrides { mappers, reducers, ..overrides })
 }
 
@@ -244,8 +253,12 @@ pub fn finish_for_pipes(
 /// The number of reducers that is nearest to `ideal`, and at most a twentieth less, among those that can use a draft's tallies.
 fn reducers_among(tallied: &Pipeline, ideal: u32) -> u32 {
     let most = tallied.stage(SHUFFLE).tasks;
-    let usable = (ideal - ideal / 20..=most).filter(|&reducers| most.is_multiple_of(reducers));
+    let usable = (fewest_for(ideal)..=most).filter(|&reducers| most.is_multiple_of(reducers));
     usable.min_by_key(|reducers| reducers.abs_diff(ideal)).unwrap_or(most)
+}
+
+fn fewest_for(ideal_reducers: u32) -> u32 {
+    ideal_reducers - ideal_reducers / 20
 }
 
 /// Orders parts of uneven sizes so that any run of them, such as a mapper reads, has its share of the large ones.

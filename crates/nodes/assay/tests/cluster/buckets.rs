@@ -368,6 +368,20 @@ fn a_server_that_deletes_only_single_objects_keeps_no_note_of_a_finished_upload(
     assert!(!s3.lock().unwrap().objects.keys().any(|name| name.starts_with("uploading/")));
 }
 
+/// Only a store in a bucket has room for a job of so many reducers.
+#[test]
+fn a_large_declared_input_gets_about_the_reducers_that_files_would() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0 --notary-link 100");
+    incoming::name_bucket(&mut cluster, &serve().1);
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    let opened = || Ok(run(&cluster, "job open --sources 2 --input-size 1400GB").ok());
+    let (id, reads) = (until("the bucket's room", TIMEOUT, opened).unwrap(), Reads::new("1M", 1));
+    run(&cluster, &format!("job add {} --source 0 {}", id.trim(), reads.file.display())).unwrap();
+    let upload = block_on(cluster.client().upload_sources(id.trim().parse().unwrap())).unwrap().upload;
+    // Files of that size get 1,058, and the next divisor of 1,920 is 1,920.
+    assert_eq!(upload.early.unwrap().pipeline.stage(1).tasks, 1_080);
+}
+
 #[test]
 fn a_notary_does_not_start_on_another_grids_bucket() {
     let (_, endpoint) = serve();

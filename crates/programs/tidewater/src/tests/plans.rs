@@ -422,6 +422,25 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     }
 }
 
+/// The first fleet is that of `journal/runs/first-users-terms.md`, before its lines were timed.
+#[test]
+fn a_declared_input_gets_no_more_than_half_as_many_reducers_again_as_files() {
+    let (params, free) = (Params::default(), plan::Overrides::default());
+    for (workers, lines_per_link) in
+        [(1_000, 100), (1_000, 50), (25_000, 50), (25_000, 500), (100, 50), (8, 300)]
+    {
+        let fleet = plan::FleetSize { workers, cores: workers, lines_per_link, disk_bytes: None };
+        for bases in (0..60).map(|step| (1e10 * 1.15f64.powi(step)) as u64) {
+            let tallied = plan::draft_for_declared(params, bases, fleet, free);
+            let size = plan::InputSize::Declared { bases, saved_bytes: 1 << 20 };
+            let early = plan::early(&tallied, params, fleet, free, size).unwrap().pipeline;
+            let of_files = plan::draft(params, bases, fleet, free).pipeline;
+            let [got, wanted] = [early, of_files].map(|it| f64::from(it.stage(plan::SHUFFLE).tasks));
+            assert!((0.95..=1.5).contains(&(got / wanted)), "{fleet:?}, {bases} bases: {got} for {wanted}");
+        }
+    }
+}
+
 /// A known bug: see `journal/bugs/small-source-fixes-reducers.md`.
 #[test]
 #[should_panic(expected = "too few reducers")]
