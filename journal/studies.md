@@ -45,6 +45,11 @@ A restore can give a version's number to other contents, so what is cited is the
 
 A file with a known name and other contents is ambiguous, because a sequencer gives each run's files the same names. At the same path it is taken for a correction, with a warning. At another it is refused, and `--replace` settles it.
 
+Once a sample's result and kept reads are both gone, the ledger has only its first file's name, so nothing can tell a whole sheet from a further lane. At first such a sheet was counted with a warning, which gave a signed count of one lane.
+Now the sample is refused until `--replace` is given. To keep every list of files for ever would have spared that flag, but expiry could then never free the ledger.
+
+A checksum that a later sheet gives to a counted file is compared if that file is at hand, in the reading that recognises it. A URL is not downloaded again for that, and the client says so.
+
 ## Publishing
 
 | Option | Verdict |

@@ -235,6 +235,16 @@ pub(crate) fn check_all_are_read<'a>(
     }
 }
 
+/// Says that these files, which a job has read already, were not read again for the checksums that a sheet now gives them.
+pub(crate) fn warn_uncompared<'a>(progress: &ProgressBar, files: impl Iterator<Item = &'a PathBuf>) {
+    for name in files.map(|file| shown_name(&file.to_string_lossy())) {
+        warn(
+            progress,
+            &format!("{name} was not compared with the sheet's checksum this time, since it was read before"),
+        );
+    }
+}
+
 /// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
 fn advice_on_remote(name: &str) -> Option<String> {
     if name.starts_with("ftp://") {

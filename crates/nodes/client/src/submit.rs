@@ -24,7 +24,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use crate::{
     Client, Error, GroupReads, InputSource, JobPlanner, LocalFile, RoomOptions,
     door::{is_no_room, when_admitted},
-    input::{ReadOptions, StatedChecksums, check_all_are_read, set_length, warn},
+    input::{ReadOptions, StatedChecksums, check_all_are_read, set_length, warn, warn_uncompared},
     keys::OtherInput,
     link_time::Inflow,
     measured_input::MeasuredInput,
@@ -367,6 +367,7 @@ impl Client {
                 MeasuredInput::Files(files) => files,
                 MeasuredInput::Urls(_, found) => {
                     check_versions_known(found, key, upload.id)?;
+                    warn_uncompared(progress, options.stated.keys());
                     read.add(&[], &self.files_of_key(key).await?);
                     return Ok(());
                 }

@@ -9,11 +9,11 @@ use anyhow::bail;
 use assay_api::{SampleState, SampleStatus, notary::RemoteFile};
 use assay_program::{InputSummary, shown_name, without_folders};
 
-use super::Session;
+use super::{Session, sample_key::SampleRequest};
 use crate::{
     LocalFile,
     cli::{dataset, given::GivenInput},
-    input::{is_result, is_url},
+    input::{StatedChecksums, is_result, is_url},
 };
 
 /// What to do for the sample.
@@ -45,13 +45,13 @@ enum Relation {
 
 type Related = (PathBuf, Relation);
 
-/// It reads each local file that has the size of one of the sample's.
+/// It reads each local file that has the size of one of the sample's, and holds that to the sheet's checksum. Also returns the
+/// sample's files whose checksums it could not compare.
 pub(super) async fn next_step(
     session: &Session<'_>,
     sample: &SampleStatus,
-    files: &[PathBuf],
-    must_keep: bool,
-) -> anyhow::Result<Step> {
+    SampleRequest { files, stated, keep_input, .. }: &SampleRequest,
+) -> anyhow::Result<(Step, Vec<PathBuf>)> {
     let mut listed = Vec::new();
     for file in files {
         if !(is_url(file) || is_result(file)) {
@@ -66,9 +66,9 @@ pub(super) async fn next_step(
             Err(error) => return Err(error),
         }
     }
-    let earlier = sample.files.clone();
-    let (related, unlisted) = tokio::task::spawn_blocking(move || relate(listed, earlier)).await??;
-    let step = step(sample, &related, &unlisted, must_keep)?;
+    let (earlier, mut uncompared, stated) = (sample.files.clone(), stated.clone(), stated.clone());
+    let (related, unlisted) = tokio::task::spawn_blocking(move || relate(listed, earlier, &stated)).await??;
+    let step = step(sample, &related, &unlisted, *keep_input)?;
     for (file, _) in related.iter().filter(|(_, relation)| *relation == Relation::Changed) {
         eprintln!(
             "warning: {} has changed, and takes the place of the file that {} had. If it is a further lane, list both.",
@@ -76,7 +76,10 @@ pub(super) async fn next_step(
             sample.name
         );
     }
-    Ok(step)
+    for (file, _) in related.iter().filter(|(_, it)| matches!(it, Relation::Same | Relation::New)) {
+        uncompared.remove(file);
+    }
+    Ok((step, uncompared.into_keys().collect()))
 }
 
 /// Whether a URL among `files` now has another size than when it was `counted`.
@@ -117,13 +120,15 @@ fn may_be_one_path(one: &str, other: &str) -> bool {
 fn relate(
     files: Vec<(PathBuf, Option<u64>)>,
     mut unlisted: Vec<InputSummary>,
+    stated: &StatedChecksums,
 ) -> anyhow::Result<(Vec<Related>, Vec<InputSummary>)> {
     let (mut related, mut others) = (Vec::new(), Vec::new());
     for (file, served_bytes) in files {
         let local = LocalFile::inspect(&file).ok();
         let bytes = local.as_ref().and_then(|it| it.bytes);
         let may_be_known = unlisted.iter().any(|it| Some(it.bytes) == bytes && it.sha256.is_some());
-        let checksum = local.filter(|_| may_be_known).map(|it| it.input_file().sha256()).transpose()?;
+        let checksum_of = |local: LocalFile| local.input_file().clone().held_to(stated.get(&file)).sha256();
+        let checksum = local.filter(|_| may_be_known).map(checksum_of).transpose()?;
         match unlisted.iter().position(|it| checksum.is_some() && it.sha256 == checksum) {
             Some(at) => {
                 unlisted.remove(at);

@@ -14,6 +14,7 @@ use assay_dataflow::JobId;
 use assay_program::InputSummary;
 use assay_sandbox::SampleSheet;
 use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
 use serde::Serialize;
 
 use super::{
@@ -31,7 +32,7 @@ use crate::{
         submit_args::parse_name,
         wait::{ensure_finalized, wait},
     },
-    input::StatedChecksums,
+    input::{StatedChecksums, warn_uncompared},
     measured_input::MeasuredInput,
     params::RECHECK_EVERY,
     repeats,
@@ -267,30 +268,29 @@ impl Submit {
         mut request: SampleRequest,
         earlier: Option<&SampleStatus>,
     ) -> anyhow::Result<Work> {
-        let is_recount = request.reads_kept();
-        if let Some(SampleStatus { name, version: 1.., .. }) =
-            earlier.filter(|it| it.files.is_empty() && !is_recount)
-        {
-            eprintln!(
-                "warning: the grid has nothing left of {name}, so it will have only the files that this sheet lists."
-            );
-        }
-        if let Some(earlier) = earlier.filter(|it| !it.files.is_empty() && !is_recount) {
-            let step = match self.replace {
-                true => Step::CountSheet,
-                false => lanes::next_step(session, earlier, &request.files, request.keep_input).await?,
+        ensure!(
+            self.replace || earlier.is_none_or(|it| it.version == 0 || !it.files.is_empty()),
+            "the grid has neither its result nor its reads, and so cannot tell whether this sheet has all its lanes. List all its \
+             files, and give --replace. That holds for every sample in the sheet"
+        );
+        if let Some(earlier) = earlier.filter(|it| !it.files.is_empty() && !request.reads_kept()) {
+            let (step, uncompared) = match self.replace {
+                true => (Step::CountSheet, Vec::new()),
+                false => lanes::next_step(session, earlier, &request).await?,
             };
             request.keep_input |= earlier.dataset.is_some();
-            match (step, earlier.job) {
-                (Step::Keep, Some(job)) => return Ok(Work::Done(job)),
-                (Step::Compare, Some(job)) if !self.has_key(&session.client, &request).await? => {
-                    return Ok(Work::Done(job));
-                }
-                (Step::CountKept(files), _) => {
-                    request.stated.retain(|file, _| files.contains(file));
-                    request.files = files;
-                }
-                _ => {}
+            let is_done = match step {
+                Step::Compare => !self.has_key(&session.client, &request).await?,
+                _ => step == Step::Keep,
+            };
+            if let Some(job) = earlier.job.filter(|_| is_done) {
+                warn_uncompared(&ProgressBar::hidden(), uncompared.iter());
+                return Ok(Work::Done(job));
+            }
+            if let Step::CountKept(files) = step {
+                warn_uncompared(&ProgressBar::hidden(), uncompared.iter());
+                request.stated.retain(|file, _| files.contains(file));
+                request.files = files;
             }
         }
         let names =

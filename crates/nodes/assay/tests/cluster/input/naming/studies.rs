@@ -150,8 +150,38 @@ fn no_earlier_version_stands_in_for_a_sample_that_is_gone() {
     scene.added("ann,b.fq,x", "--replace");
     let dataset = scene.json("job status march-ann")["dataset"].take();
     scene.run(&format!("assay job delete march-ann; assay dataset delete {}", dataset.as_str().unwrap()));
-    assert!(scene.add("ann,b.fq,x", "").0.contains("has nothing left of ann"));
-    assert_eq!(scene.study("march").1, scene.counts(["b.fq"]));
+    let (said, has_succeeded) = scene.add("ann,c.fq,x bo,a.fq,x", "");
+    assert!(!has_succeeded && said.contains("List all its files, and give --replace"), "{said}");
+    assert_eq!(scene.study("march").1, [None, scene.counts(["a.fq"])[0]]);
+    // The refusal is now its reason for lacking, which must not make it a new sample.
+    assert!(scene.add("ann,c.fq,x", "").0.contains("List all its files, and give --replace"));
+    scene.added("ann,b.fq,x ann,c.fq,x", "--replace");
+    assert_eq!(scene.study("march").1, scene.counts(["b.fq c.fq", "a.fq"]));
+}
+
+#[test]
+fn a_checksum_that_is_added_to_a_sheet_is_compared_or_else_said_not_to_be() {
+    let scene = Scene::new(1);
+    let submit = |file: &str, checksum: &str, flags: &str| {
+        scene.write("sums.csv", &format!("sample,file,md5\n{},{file},{checksum}\n", file.len()));
+        scene
+            .bash(&format!("assay job submit --wait --samples sums.csv {flags} 2>&1 || echo refused"))
+            .succeed()
+            .unwrap()
+    };
+    let (right, wrong) = (scene.run("md5sum a.fq | cut -d' ' -f1"), "0".repeat(32));
+    for flags in ["", "--name march", "--name may --no-checksums"] {
+        assert!(!(submit("a.fq", "", flags) + &submit("s3://lab/b.fq", "", flags)).contains("refused"));
+        let said = submit("a.fq", &wrong, flags);
+        assert!(said.contains("but the sheet says") && said.contains("refused"), "{flags}: {said}");
+        let said = submit("a.fq", &right, flags);
+        assert!(!said.contains("not compared") && !said.contains("refused"), "{flags}: {said}");
+        let said = submit("s3://lab/b.fq", &wrong, flags);
+        assert!(said.contains("s3://lab/b.fq was not compared"), "{flags}: {said}");
+    }
+    scene.run("rm a.fq");
+    assert!(submit("a.fq", &wrong, "--name march").contains("a.fq was not compared"));
+    assert_eq!(scene.job_count(), 6);
 }
 
 #[test]
