@@ -92,10 +92,10 @@ The result agrees with an independent count: the total of 376,968,320,206 k-mers
 [Where the time goes](../where-time-goes.md) has its tables. These are still to be mended:
 
 - **The inbound link idles for 170 s around the close.**
-- **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. The cause is not traced.
+- **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. [One of the two causes](../widths.md#a-declared-size) is mended since.
 - About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. We did not find out which, or why.
 - The notary with the small disk was full from 15 s after its restart, and was still given work. It gave up 144 attempts.
-- An interrupted `job fetch --only` began again from nothing.
+- An interrupted `job fetch --only` began again from nothing. Every fetch did, since it cleared its hidden folder. It now keeps the files there that have the right hash, so only those that were under way come again.
 
 ### What clients saw of it
 An independent check held the clients' record against nine promises. **All nine held.** All 91 small jobs equalled the reference, and all 265 fetched results verified. No job was lost or doubled, and no status went backward. All 17 convicted workers had lied. The coordinators were silent for 7 s at most.

@@ -77,10 +77,12 @@ impl Client {
             lacking.retain(|file| absent.contains(Path::new(&file.path)));
             if lacking.is_empty() {
                 // An earlier fetch may have been killed just before it had done this.
-                staging::make_durable(out).with_context(|| format!("cannot save {}", out.display()))?;
+                let saved = staging::discard(out).and_then(|()| staging::make_durable(out));
+                saved.with_context(|| format!("cannot save {}", out.display()))?;
             } else {
-                let staging = Staging::beside_receipt(out, &lacking).with_context(cannot_write)?;
-                download(notaries(), job, &lacking, (&staging.dir, out), progress).await?;
+                let (mut staging, rest) =
+                    Staging::beside_receipt(out, &lacking).with_context(cannot_write)?;
+                download(notaries(), job, &rest, (&mut staging, out), progress).await?;
                 staging.add_files(&lacking).with_context(cannot_write)?;
             }
             return Ok(present);
@@ -89,8 +91,8 @@ impl Client {
         let notaries = notaries();
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
         let selected = selection.apply(listing.files())?;
-        let staging = Staging::create(out, &selected).with_context(cannot_write)?;
-        download(notaries, job, &selected, (&staging.dir, out), progress).await?;
+        let (mut staging, rest) = Staging::resume(out, &selected).with_context(cannot_write)?;
+        download(notaries, job, &rest, (&mut staging, out), progress).await?;
 
         signed.files = listing.files().to_vec();
         staging.publish(Some(&signed)).with_context(cannot_write)?;
@@ -125,21 +127,24 @@ impl Client {
     }
 }
 
-/// Writes `files` to `dir`, on their way to `out`.
+/// Writes `files` to the hidden folder, on their way to `out`.
 async fn download(
     notaries: NotaryPool,
     job: JobId,
     files: &[ResultFile],
-    (dir, out): (&Path, &Path),
+    (staging, out): (&mut Staging, &Path),
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let notaries = notaries.patient();
     progress.set_length(files.iter().map(|file| file.piece.bytes).sum());
     let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
-        get_batch(&notaries, job, files, dir, progress).await?.with_context(|| cannot_write(out))
+        get_batch(&notaries, job, files, &staging.dir, progress).await?.with_context(|| cannot_write(out))
     };
     let downloads: Vec<_> = batches(files).map(download).collect();
-    stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await
+    let outcome: anyhow::Result<()> =
+        stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await;
+    // A disk that the download has filled is not left full.
+    outcome.inspect_err(|error| staging.is_kept = !error.is::<io::Error>())
 }
 
 fn cannot_write(out: &Path) -> String {
@@ -276,7 +281,11 @@ async fn save_one(
         counted.add(bytes.len() as u64);
     }
     disk.flush().await?;
-    Ok(if file.piece.hash == hasher.finalize().into() { Ok(()) } else { Err(corrupt(&file.path)) })
+    if file.piece.hash == hasher.finalize().into() {
+        return Ok(Ok(()));
+    }
+    drop(disk);
+    tokio::fs::remove_file(dir.join(&file.path)).await.map(|()| Err(corrupt(&file.path)))
 }
 
 /// A response that holds several files, end to end.

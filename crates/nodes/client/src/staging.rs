@@ -3,8 +3,11 @@
 //! Its files are moved into place at the end, and the receipt last, so a folder that has a receipt is complete. Each
 //! step is on the disk before the next, since a job may be deleted as soon as it is fetched. The folder is locked: otherwise a second fetch would delete the first one's files, taking them for the remains of a
 //! killed fetch.
+//!
+//! A download that is cut off leaves its files here. The next one keeps those that have the right hash, and trusts nothing else.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     fs::{self, File, TryLockError},
     io::{self, Write},
@@ -16,23 +19,30 @@ use assay_dataflow::ResultFile;
 use assay_program::in_parallel;
 use walkdir::WalkDir;
 
+use crate::result_folder::{name_of, on_every_core};
+
 const STAGING: &str = ".assay-partial";
 const FILES: &str = "files";
 /// Syncs that overlap share the file system's commits, and a result may have 400,000 files.
 const SYNCS_AT_ONCE: usize = 32;
 
-/// The hidden folder. If it is dropped before [`publish`](Self::publish), everything that it created is removed.
+/// The hidden folder. If it is dropped before [`publish`](Self::publish), everything that it created is removed, but for a download's files.
 pub(crate) struct Staging {
     pub dir: PathBuf,
     out: PathBuf,
     made_out: bool,
-    /// Some files have been moved into place, and the next fetch needs the rest.
-    is_half_moved: bool,
+    /// Whether the next fetch can use the files that are here.
+    pub is_kept: bool,
     _lock: File,
 }
 
 impl Staging {
-    pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
+    pub fn create(out: &Path) -> io::Result<Self> {
+        Ok(Self::resume(out, &[])?.0)
+    }
+
+    /// For a download of `files`. Also returns those that no earlier download has left here.
+    pub fn resume(out: &Path, files: &[ResultFile]) -> io::Result<(Self, Vec<ResultFile>)> {
         let staging = Self::lock_in(out)?;
         // Another process may have put a whole result there since the caller looked.
         if !is_empty_folder(out)? {
@@ -41,31 +51,47 @@ impl Staging {
         staging.prepared_for(files)
     }
 
-    /// For further files of the result whose receipt is in `out`. See [`add_files`](Self::add_files).
-    pub fn beside_receipt(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
+    /// Likewise, for further files of the result whose receipt is in `out`. See [`add_files`](Self::add_files).
+    pub fn beside_receipt(out: &Path, files: &[ResultFile]) -> io::Result<(Self, Vec<ResultFile>)> {
         Self::lock_in(out)?.prepared_for(files)
     }
 
     fn lock_in(out: &Path) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
-        Ok(Self {
-            _lock: lock(&hidden)?,
-            dir: hidden.join(FILES),
-            out: out.into(),
-            made_out,
-            is_half_moved: false,
-        })
+        Ok(Self { _lock: lock(&hidden)?, dir: hidden.join(FILES), out: out.into(), made_out, is_kept: false })
     }
 
-    fn prepared_for(self, files: &[ResultFile]) -> io::Result<Self> {
-        let _left_by_a_killed_fetch = fs::remove_dir_all(&self.dir);
+    /// All that is here will be moved out, so whatever is not one of `files`, with its hash, is removed.
+    fn prepared_for(mut self, files: &[ResultFile]) -> io::Result<(Self, Vec<ResultFile>)> {
+        fs::create_dir_all(&self.dir)?;
+        let mut lacking =
+            BTreeMap::from_iter(files.iter().map(|file| (self.dir.join(&file.path), file.piece)));
+        let walk = WalkDir::new(&self.dir).follow_root_links(false).contents_first(true);
+        let left = walk.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let are_right = on_every_core(&left, |entry| {
+            let wanted = lacking.get(entry.path()).filter(|_| entry.file_type().is_file());
+            io::Result::Ok(wanted.is_some_and(|&piece| name_of(entry.path()).is_ok_and(|name| name == piece)))
+        })?;
+        for (entry, is_right) in left.iter().zip(are_right) {
+            if is_right {
+                lacking.remove(entry.path());
+            } else if entry.file_type().is_dir() {
+                let _fails_unless_empty = fs::remove_dir(entry.path());
+            } else {
+                fs::remove_file(entry.path())?;
+            }
+        }
         fs::create_dir_all(&self.dir)?;
         create_folders(&self.dir, files)?;
-        Ok(self)
+        let lacking =
+            files.iter().filter(|file| lacking.contains_key(&self.dir.join(&file.path))).cloned().collect();
+        self.is_kept = !files.is_empty();
+        Ok((self, lacking))
     }
 
     /// Each file is whole before it is moved, so a kill leaves a larger part of the result, which the next fetch completes.
-    pub fn add_files(self, files: &[ResultFile]) -> io::Result<()> {
+    pub fn add_files(mut self, files: &[ResultFile]) -> io::Result<()> {
+        self.is_kept = false;
         sync_tree(&self.dir)?;
         create_folders(&self.out, files)?;
         files.iter().try_for_each(|file| fs::rename(self.dir.join(&file.path), self.out.join(&file.path)))?;
@@ -73,11 +99,13 @@ impl Staging {
     }
 
     pub fn publish(mut self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
+        self.is_kept = false;
         if let Some(receipt) = receipt {
             fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
         }
+        // If some files have been moved into place, the next fetch needs the rest.
         move_out(&self.dir, &self.out)
-            .inspect_err(|_| self.is_half_moved = !is_empty_folder(&self.out).unwrap_or(false))
+            .inspect_err(|_| self.is_kept = !is_empty_folder(&self.out).unwrap_or(false))
     }
 }
 
@@ -106,7 +134,12 @@ pub(crate) fn finish_killed_fetch(out: &Path, signed: &SignedReceipt) -> io::Res
             move_out(&dir, out)?;
         }
     }
-    if out.join(RECEIPT_FILE).exists() { fs::remove_dir_all(hidden) } else { Ok(()) }
+    Ok(())
+}
+
+/// Removes what an earlier fetch has left beside a result that lacks nothing.
+pub(crate) fn discard(out: &Path) -> io::Result<()> {
+    if out.join(STAGING).exists() { Staging::lock_in(out).map(drop) } else { Ok(()) }
 }
 
 /// Writes one file so that a power cut leaves all of it, or what was there before.
@@ -181,7 +214,7 @@ fn sync_folder(dir: &Path) -> io::Result<()> {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        if self.is_half_moved {
+        if self.is_kept && WalkDir::new(&self.dir).into_iter().flatten().any(|it| it.file_type().is_file()) {
             return;
         }
         let _ = fs::remove_dir_all(self.out.join(STAGING));
@@ -219,7 +252,7 @@ mod tests {
     #[test]
     fn a_move_that_fails_halfway_leaves_the_other_files_for_the_next_fetch() {
         let out = tempfile::tempdir().unwrap();
-        let staging = Staging::create(out.path(), &[]).unwrap();
+        let staging = Staging::create(out.path()).unwrap();
         let [first, second] = ["a", "b"].map(|name| staging.dir.join(name));
         fs::write(first, "1").and(fs::write(&second, "2")).unwrap();
         fs::create_dir_all(out.path().join("b/in the way")).unwrap();
@@ -231,11 +264,11 @@ mod tests {
     fn a_folder_that_was_filled_since_it_was_found_empty_is_refused() {
         let out = tempfile::tempdir().unwrap();
         assert!(is_empty_folder(out.path()).unwrap());
-        let quicker = Staging::create(out.path(), &[]).unwrap();
+        let quicker = Staging::create(out.path()).unwrap();
         fs::write(quicker.dir.join("spectrum.histo"), "1 1").unwrap();
         quicker.publish(None).unwrap();
 
-        assert!(Staging::create(out.path(), &[]).is_err());
+        assert!(Staging::create(out.path()).is_err());
         assert_eq!(fs::read(out.path().join("spectrum.histo")).unwrap(), b"1 1");
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     Selection,
     origin::Origin,
     result_folder::{Rejection, name_of, on_every_core, read_receipt},
+    staging,
 };
 
 /// What a check of a folder found.
@@ -58,7 +59,7 @@ pub fn verify_selection(
 
 fn verify_files(dir: &Path, selection: &Selection, pinned: Option<NodeId>) -> Result<Verified, Rejection> {
     let receipt = read_receipt(dir, pinned)?;
-    let FolderDifference { absent, unrelated } = FolderDifference::of(dir, &receipt)?;
+    let FolderDifference { absent, unrelated } = FolderDifference::of(dir, &receipt, |_| false)?;
     let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
     if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
         return Err(Rejection::Missing(file.path.clone().into()));
@@ -66,13 +67,13 @@ fn verify_files(dir: &Path, selection: &Selection, pinned: Option<NodeId>) -> Re
     Ok(Verified { files: check_present(dir, &receipt, &absent)?, unrelated, receipt })
 }
 
-/// The receipt in `dir`, and which of its files are absent, if all the others are right.
+/// The receipt in `dir`, and which of its files are absent, if all the others are right. A fetch may have been cut off there.
 pub(crate) fn verify_part(
     dir: &Path,
     pinned: Option<NodeId>,
 ) -> Result<(SignedReceipt, BTreeSet<PathBuf>), Rejection> {
     let receipt = read_receipt(dir, pinned)?;
-    let absent = FolderDifference::of(dir, &receipt)?.absent;
+    let absent = FolderDifference::of(dir, &receipt, staging::is_partial)?.absent;
     check_present(dir, &receipt, &absent)?;
     Ok((receipt, absent))
 }
@@ -162,7 +163,7 @@ impl FolderDifference {
     /// A k-mer result has three fixed names at its top, so its owner may keep other files beside them. A pipeline's
     /// result may have numbered files there, and `cat out-*` would read an added one with them, so no other file is
     /// allowed.
-    fn of(dir: &Path, signed: &SignedReceipt) -> Result<Self, Rejection> {
+    fn of(dir: &Path, signed: &SignedReceipt, is_allowed: fn(&Path) -> bool) -> Result<Self, Rejection> {
         let listed = signed.files.iter().map(|file| Path::new(&file.path));
         let files: BTreeSet<&Path> = listed.chain([Path::new(RECEIPT_FILE)]).collect();
         let folders: BTreeSet<&Path> = files.iter().flat_map(|path| path.ancestors().skip(1)).collect();
@@ -176,7 +177,11 @@ impl FolderDifference {
             if kind.is_file() && absent.remove(path) || kind.is_dir() && folders.contains(path) {
                 continue;
             }
-            if !has_fixed_names || entry.depth() > 1 || files.contains(path) || folders.contains(path) {
+            if !(has_fixed_names || is_allowed(path))
+                || entry.depth() > 1
+                || files.contains(path)
+                || folders.contains(path)
+            {
                 return Err(Rejection::Added(path.into()));
             }
             unrelated.push(path.into());

@@ -179,7 +179,7 @@ async fn fetch(
     let client = grid.connect()?;
     let (job, bar) = (client.resolve(job).await?, bytes_bar("fetching"));
     let fetching = client.fetch_selection(job, only, out, grid.pin.grid_key()?, &bar);
-    let fetched = interruptible(fetching, "Nothing was written.").await;
+    let fetched = interruptible(fetching, "Run the same command again to fetch the rest.").await;
     bar.finish_and_clear();
     let signed = fetched?;
     let (root, files) = (signed.receipt.root, only.apply(&signed.files)?);

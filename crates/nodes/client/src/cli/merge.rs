@@ -68,7 +68,7 @@ impl Merge {
         let checkers = open_each(&self.results, &self.pin)?;
         let merge = assay_tidewater::Merge::new(rule, &self.results, self.min_count.get())?;
         let cannot_write = || format!("cannot write the result to {}", self.out.display());
-        let staging = Staging::create(&self.out, &[]).with_context(cannot_write)?;
+        let staging = Staging::create(&self.out).with_context(cannot_write)?;
         checkers.iter().try_for_each(|checker| checker.check_all_of("spectrum.histo"))?;
         let pinned = self.pin.grid_key()?;
         let inputs = self.results.iter().map(|dir| MergeInput::read(dir, pinned, machine));

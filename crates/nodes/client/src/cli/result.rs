@@ -175,7 +175,7 @@ impl Reference {
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
         ensure!(machine.memory_bytes >= Resources::THREAD_BYTES_MIN, "--memory must be at least 64MB");
         let cannot_write = || format!("cannot write the result to {}", self.out.display());
-        let staging = Staging::create(&self.out, &[]).with_context(cannot_write)?;
+        let staging = Staging::create(&self.out).with_context(cannot_write)?;
         let outcome = match user {
             Some(ref user) => {
                 assay_sandbox::reference(&verbose_sandbox(), user, &files, &staging.dir, threads)

@@ -68,6 +68,10 @@ pub struct Record {
     pub capability: u32,
     /// The first capability expires as soon as it is issued.
     pub short_capability: bool,
+    /// The result's files that were served.
+    pub served: Vec<PieceRef>,
+    /// No request for this file is answered.
+    pub withheld: Option<PieceRef>,
     notaries: Vec<String>,
     has_hung: bool,
 }
@@ -91,8 +95,12 @@ pub struct Grid {
 
 impl Grid {
     pub async fn with(notaries: &[Notary]) -> Self {
-        let record = Shared::default();
-        let files = result_files().into_iter().map(|(_, bytes)| bytes).chain([listing().encode()]);
+        Self::with_result(notaries, result_files()).await
+    }
+
+    pub async fn with_result(notaries: &[Notary], files: Vec<(&str, Vec<u8>)>) -> Self {
+        let (record, listing) = (Shared::default(), listing_of(files.clone()));
+        let files = files.into_iter().map(|(_, bytes)| bytes).chain([listing.encode()]);
         record.lock().unwrap().store.extend(files.map(|bytes| (Hash::of(&bytes), bytes)));
         for (index, &kind) in notaries.iter().enumerate() {
             let url = match kind {
@@ -102,7 +110,7 @@ impl Grid {
             };
             record.lock().unwrap().notaries.push(url);
         }
-        let api = vec![serve(coordinator(record.clone())).await];
+        let api = vec![serve(coordinator(record.clone(), receipt_of(&listing, &grid_key()))).await];
         Self { client: Client::new(ClientSettings { api, token: "token".into(), ca: None }).unwrap(), record }
     }
 }
@@ -114,7 +122,7 @@ pub async fn serve(router: Router) -> String {
     url
 }
 
-fn coordinator(record: Shared) -> Router {
+fn coordinator(record: Shared, receipt: SignedReceipt) -> Router {
     let open = async |State(record): State<Shared>, Json(new): Json<NewUpload>| {
         let mut record = record.lock().unwrap();
         let parts = |job: &Submission| PieceTable(job.parts.iter().map(|ack| ack.body.piece).collect());
@@ -146,7 +154,7 @@ fn coordinator(record: Shared) -> Router {
         .route("/v1/uploads/{id}/pass", get(capability))
         .route("/v1/jobs", post(submit))
         .route("/v1/jobs/{id}/pass", get(capability))
-        .route("/v1/jobs/{id}/receipt", get(Json(receipt(&grid_key()))))
+        .route("/v1/jobs/{id}/receipt", get(Json(receipt)))
         .with_state(record)
 }
 
@@ -175,11 +183,13 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
     };
     let files = move |State(record): State<Shared>, Json(names): Json<Vec<PieceRef>>| async move {
         if kind == Notary::Stuck
+            || record.lock().unwrap().withheld.is_some_and(|file| names.contains(&file))
             || kind == Notary::HangsOnce && !std::mem::replace(&mut record.lock().unwrap().has_hung, true)
         {
             std::future::pending::<()>().await;
         }
-        let record = record.lock().unwrap();
+        let mut record = record.lock().unwrap();
+        record.served.extend(&names);
         let mut bytes: Vec<u8> = names.iter().flat_map(|name| record.store[&name.hash].clone()).collect();
         if let Some(last) = bytes.last_mut() {
             *last ^= u8::from(kind == Notary::Corrupt);
@@ -231,13 +241,17 @@ pub fn result_files() -> Vec<(&'static str, Vec<u8>)> {
     vec![("empty", vec![]), ("out/0.txt", b"zero\n".into()), ("out/1.txt", b"one\n".into())]
 }
 
-fn listing() -> Listing {
+fn listing_of(files: Vec<(&str, Vec<u8>)>) -> Listing {
     let file = |(path, bytes): (&str, Vec<u8>)| ResultFile { path: path.into(), piece: PieceRef::of(&bytes) };
-    Listing::new(result_files().into_iter().map(file).collect())
+    Listing::new(files.into_iter().map(file).collect())
 }
 
 pub fn receipt(key: &SecretKey) -> SignedReceipt {
-    let (pipeline, listing) = (Verbatim.draft(&[], Fleet::default()), PieceRef::of(&listing().encode()));
+    receipt_of(&listing_of(result_files()), key)
+}
+
+fn receipt_of(listing: &Listing, key: &SecretKey) -> SignedReceipt {
+    let (pipeline, listing) = (Verbatim.draft(&[], Fleet::default()), PieceRef::of(&listing.encode()));
     let receipt = Receipt {
         format: Receipt::FORMAT,
         program_files: Vec::new(),
@@ -258,7 +272,7 @@ pub fn receipt(key: &SecretKey) -> SignedReceipt {
 pub fn write_result(dir: &Path, mut receipt: SignedReceipt) {
     fs::create_dir_all(dir.join("out")).unwrap();
     result_files().into_iter().for_each(|(path, bytes)| fs::write(dir.join(path), bytes).unwrap());
-    receipt.files = listing().files().into();
+    receipt.files = listing_of(result_files()).files().into();
     fs::write(dir.join("receipt.json"), receipt.encode()).unwrap();
 }
 

@@ -1,7 +1,7 @@
 use std::{fs, path::Path, time::Duration};
 
-use assay_client::{ProgressBar, verify};
-use assay_commitment::{NodeId, SecretKey};
+use assay_client::{ProgressBar, Selection, verify, verify_selection};
+use assay_commitment::{NodeId, PieceRef, SecretKey};
 use walkdir::WalkDir;
 
 use crate::fake::{Grid, JOB, Notary::*, grid_key, result_files};
@@ -95,6 +95,50 @@ async fn a_fetch_that_was_killed_while_it_moved_its_files_can_be_repeated() {
     assert!(fetch(&grid, dir.path(), None).await.unwrap_err().contains("is not empty"));
     assert_eq!(fs::read(dir.path().join(&names[1])).unwrap(), b"my notes");
     assert!(!dir.path().join("receipt.json").exists());
+}
+
+/// Each file is too large to share a request. With `has_part`, the folder has a receipt before the fetch that is interrupted.
+#[tokio::test]
+async fn an_interrupted_fetch_keeps_its_whole_files_and_the_next_takes_only_those_that_are_right() {
+    let files = Vec::from_iter(
+        ["a", "out/0", "out/1", "out/2", "out/3"].into_iter().zip((0..).map(|it| vec![it; 5 << 20])),
+    );
+    let names = Vec::from_iter(files.iter().map(|(_, bytes)| PieceRef::of(bytes)));
+    for has_part in [false, true] {
+        let (grid, dir) = (Grid::with_result(&[Good], files.clone()).await, tempfile::tempdir().unwrap());
+        let (out, only) = (dir.path().join("result"), Selection::of(&["out"]).unwrap());
+        let fetch_only = async |only: &Selection, bar: &ProgressBar| {
+            grid.client.fetch_selection(JOB, only, &out, None, bar).await.unwrap();
+        };
+        if has_part {
+            fetch_only(&Selection::of(&["a"]).unwrap(), &ProgressBar::hidden()).await;
+        }
+        grid.record.lock().unwrap().withheld = Some(names[4]);
+        let (staged, bar) = (out.join(".assay-partial/files"), ProgressBar::hidden());
+        let three_have_come = async {
+            let has_come =
+                |(path, bytes): &(&str, Vec<u8>)| fs::read(staged.join(path)).is_ok_and(|it| it == *bytes);
+            while !files[1..4].iter().all(has_come) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            () = fetch_only(&only, &bar) => panic!("it has got a file that was withheld"),
+            () = three_have_come => {}
+        }
+
+        fs::write(staged.join("out/1"), vec![9; 5 << 20]).unwrap();
+        fs::remove_file(staged.join("out/2")).unwrap();
+        fs::write(dir.path().join("elsewhere"), &files[3].1).unwrap();
+        std::os::unix::fs::symlink(dir.path().join("elsewhere"), staged.join("out/2")).unwrap();
+        fs::create_dir(staged.join("other")).and_then(|()| fs::write(staged.join("other/job"), "x")).unwrap();
+        grid.record.lock().unwrap().withheld = None;
+        grid.record.lock().unwrap().served.clear();
+        fetch_only(&only, &bar).await;
+        let served = grid.record.lock().unwrap().served.clone();
+        assert!(served.len() == 3 && names[2..].iter().all(|name| served.contains(name)), "{served:?}");
+        assert!(verify_selection(&out, &only, None).is_ok() && dir.path().join("elsewhere").exists());
+    }
 }
 
 #[tokio::test]
