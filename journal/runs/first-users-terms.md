@@ -91,11 +91,29 @@ The result agrees with an independent count: the total of 376,968,320,206 k-mers
 
 [Where the time goes](../where-time-goes.md) has its tables. These are still to be mended:
 
-- **The inbound link idles for 170 s around the close.**
+- **The inbound link idles for 170 s around the close.** [We found no small mend](#why-the-close-stays-as-it-is).
 - **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. [One of the two causes](../widths.md#a-declared-size) is mended since.
 - About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. We did not find out which, or why.
 - The notary with the small disk was full from 15 s after its restart, and was still given work. It gave up 144 attempts.
 - An interrupted `job fetch --only` began again from nothing. Every fetch did, since it cleared its hidden folder. It now keeps the files there that have the right hash, so only those that were under way come again.
+
+### Why the close stays as it is
+We had read the 170 s as the notaries' reading, and then the last mappers. The job's profile shows that the two overlapped. Seconds count from the acknowledgement.
+
+| Seconds | What happened |
+|---|---|
+| -71 to 0 | The notaries read every part. Meanwhile about 130 mappers ended. Most of the last ones had needed 40 to 100 s to fetch their splits, since the outbound link was full until the upload ended. |
+| 0 to 48 | Ten stragglers ended. Each had queued or fetched for 70 to 230 s. |
+| 58 | The last split's mapper ended. It began after the acknowledgement, and fetched for 46 s, with the link mostly idle. We do not know why. |
+| 67 to 86 | The first 500 reducers ended. |
+
+| Option | What it could gain | Why not |
+|---|---|---|
+| Skip the reading | Under 71 s, since the mappers needed most of that time anyway | [It once acknowledged a job without its input](twenty-terabytes.md#closing-the-upload). |
+| Deal the last split before the reading | 10 s, until the next straggler | The upload would need a state between open and acknowledged, in the ledger. |
+| Race the stragglers from the upload's end. An open job has no races. | At most 58 s, with the row above | It needs that state too. And the races would download while the outbound link is busiest, which is how 2 TB collapsed. |
+
+That is at most 3% of this job. None of it was tried.
 
 ### What clients saw of it
 An independent check held the clients' record against nine promises. **All nine held.** All 91 small jobs equalled the reference, and all 265 fetched results verified. No job was lost or doubled, and no status went backward. All 17 convicted workers had lied. The coordinators were silent for 7 s at most.
