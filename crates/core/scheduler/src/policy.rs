@@ -5,7 +5,7 @@
 //! | Decision | Made in | With the help of |
 //! |---|---|---|
 //! | Which jobs get work | [`admit`] | [`turns`], [`passes`], [`eviction`] |
-//! | Which runner gets a task | [`placement`] | [`shares`], [`shuffle`], [`reach`], [`inflow`], [`tiny`], [`prefetch`], [`splits`], [`sources`] |
+//! | Which runner gets a task | [`placement`] | [`shares`], [`shuffle`], [`reach`], [`inflow`], [`full_notaries`], [`tiny`], [`prefetch`], [`splits`], [`sources`] |
 //! | What is done again | [`redo`] | [`retry`] |
 //!
 //! All three rest on what a task [`needs`], on its [`estimate`]s, and on how far a worker is believed ([`claims`], [`sybils`],
@@ -17,6 +17,7 @@ pub(crate) mod caps;
 pub(crate) mod claims;
 pub(crate) mod estimate;
 pub(crate) mod eviction;
+pub(crate) mod full_notaries;
 pub(crate) mod inflow;
 pub(crate) mod needs;
 pub(crate) mod outflow;

@@ -53,6 +53,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             state.job_mut(job).refusals_by_notaries = 0;
             state.job_mut(job).has_outgrown_scratch = false;
+            state.stage_mut(job, task.stage).full_notaries.remove(&(runner, kind));
             state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| standstill::note_outcome(state, job, id));

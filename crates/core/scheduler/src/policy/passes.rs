@@ -190,14 +190,21 @@ fn mapping_s(state: &State, job: &Job, mappers: u8) -> f64 {
 }
 
 /// The stage of mappers, and the half of its pass, with which an attempt that has found its disk full might have had room.
-pub(crate) fn halved_for(state: &State, job: &Job, failed: &AttemptState) -> Option<(u8, PieceRange)> {
+///
+/// The output of a run that `is_verdict` is no reason, since a notary need not keep it (`verdicts`).
+pub(crate) fn halved_for(
+    state: &State,
+    job: &Job,
+    failed: &AttemptState,
+    is_verdict: bool,
+) -> Option<(u8, PieceRange)> {
     let runner = state.fleet.get(failed.runner)?;
     if estimate::input_bytes(state, job, failed.task.stage) >= runner.disk_bytes {
         return None;
     }
     let disk_bytes = if runner.is_notary() { scratch_bytes(runner.disk_bytes) } else { runner.disk_bytes };
     let bytes_of = |mappers: u8| {
-        let is_its_own = failed.task.stage == mappers && failed.kind.runs_kernel();
+        let is_its_own = failed.task.stage == mappers && failed.kind.runs_kernel() && !is_verdict;
         let own_bytes = if is_its_own { estimate::kept_bytes(state, job, mappers) } else { 0 };
         runner.held_bytes_of(job.id, mappers).saturating_add(own_bytes)
     };

@@ -10,8 +10,8 @@ use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
 use super::{
-    estimate, eviction, inflow, outflow, pace, passes, reach, redo::withheld, seals, shares, shuffle, splits,
-    standing, tiny,
+    estimate, eviction, full_notaries, inflow, outflow, pace, passes, reach, redo::withheld, seals, shares,
+    shuffle, splits, standing, tiny,
 };
 use crate::{
     params::{
@@ -84,7 +84,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
         kind,
         pool,
         is_routine,
-        ignores_slots: is_crowded_out(state, job, task, pool, share)
+        ignores_slots: is_crowded_out(state, job, queued, pool, share)
             || is_pass_at_rest(state, job, task, pool),
         cost: inflow::cost(state, job, task, kind),
         kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
@@ -115,9 +115,13 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, s
 ///
 /// Such a job does not wait for a slot, since a user's code can keep one for hours. A runner shares its cores fairly among
 /// all the attempts that it is given. With `n` lanes this adds at most about `ln n` times what is shared.
-fn is_crowded_out(state: &State, job: &Job, task: TaskId, pool: SlotPool, share: Share) -> bool {
+fn is_crowded_out(state: &State, job: &Job, queued: Queued, pool: SlotPool, share: Share) -> bool {
     let runners = state.fleet.ranked(job.id, pool);
-    let is_free = |it: &RunnerState| it.has_slot(pool, 1) && !standing::has_failed(state, job, task, it);
+    let is_free = |it: &RunnerState| {
+        it.has_slot(pool, 1)
+            && !standing::has_failed(state, job, queued.task, it)
+            && !full_notaries::is_passed_over(state, job, queued.task, queued.kind, it)
+    };
     if share.ahead.is_empty() || runners.clone().take(CANDIDATES_MAX).any(is_free) {
         return false;
     }
@@ -181,6 +185,7 @@ impl<'a> PlacementSearch<'a> {
     fn has_failed(&self, runner: &RunnerState) -> bool {
         standing::has_failed(self.state, self.job, self.task, runner)
             || self.state.jobs[&self.job.id].too_large_for.contains(&(self.task, runner.id()))
+            || full_notaries::is_passed_over(self.state, self.job, self.task, self.kind, runner)
     }
 
     fn has_quota(&self, runner: &RunnerState) -> bool {

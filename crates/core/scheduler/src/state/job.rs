@@ -158,6 +158,8 @@ pub(crate) struct StageState {
     pub read_order: ReadOrder,
     /// If it writes or reads a shuffle: how many of its outputs each worker has been given to make.
     pub given: BTreeMap<NodeId, u32>,
+    /// When a notary last had no room for an attempt of some kind, unless it has finished one since (`policy::full_notaries`).
+    pub full_notaries: BTreeMap<(NodeId, AttemptKind), Duration>,
     /// Its quotas, if it is apportioned and one of its first tries has been placed since the last tick.
     pub shares: Option<Apportionment>,
     /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.

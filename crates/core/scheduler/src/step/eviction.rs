@@ -7,8 +7,7 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind, ToRunner};
 
 use crate::{
     ProposalId,
-    params::WORKER_FAILURES_MAX,
-    policy::{eviction, passes, retry, seals},
+    policy::{eviction, full_notaries, needs::TaskNeeds, passes, retry, seals},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
 };
 
@@ -34,6 +33,10 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
     if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
     {
         make_room(state, ledger, runner, job.id, cost.disk);
+        if pool == SlotPool::Notary && !was_cleared_during(state, id) {
+            let now = state.now;
+            state.stage_mut(job.id, task.stage).full_notaries.insert((runner, kind), now);
+        }
     }
     let attempt = &state.attempts[&id];
     let is_making = attempt.is_making();
@@ -48,17 +51,15 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         // During an upload, waiting reducers may be what fills the disk. So a pass is halved only if that loses nothing.
         let can_halve =
             |&(mappers, _): &(u8, _)| !job.is_open() || state.stage(job.id, mappers).available == 0;
-        let halved = passes::halved_for(state, job, attempt).filter(can_halve);
+        let is_verdict = kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, task).is_verdict;
+        let halved = passes::halved_for(state, job, attempt, is_verdict).filter(can_halve);
         let has_passes = halved.is_some() || state.jobs[&job.id].has_passes();
         if job.is_open() && halved.is_none() {
             // Nobody waits for an upload's early work, so it is not worth the notaries' time.
             FullDisk::RoomToCome
         } else if has_passes && passes::may_fit_later(state, job, attempt)
-            // Halving has every mapper run again, which one full notary among many is not worth.
-            // Nobody knows how full the others are, so only a few are tried.
-            || halved.is_some()
-                && state.task(job.id, task).retries < WORKER_FAILURES_MAX
-                && eviction::fits_elsewhere(state, job, attempt)
+            // Halving has every mapper run again, which is not worth it while any notary may have room.
+            || halved.is_some() && full_notaries::may_another_have_room(state, job, attempt)
         {
             FullDisk::FitsElsewhere
         } else if let Some((mappers, half)) = halved {

@@ -80,6 +80,7 @@ pub(crate) fn begin(state: &mut State, job: &Job, mappers: u8, reducers: PieceRa
     let stage = state.stage_mut(job.id, mappers);
     stage.pass = Pass { reducers, unmade };
     stage.given.clear();
+    stage.full_notaries.clear();
     stage.all_committed = None;
     stage.summary = Default::default();
 }

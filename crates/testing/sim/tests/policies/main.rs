@@ -4,6 +4,7 @@ mod audits;
 mod caps;
 mod disks;
 mod found_by_seeds;
+mod full_notaries;
 mod long_tasks;
 mod notary_runs;
 mod outflow;

@@ -149,20 +149,39 @@ fn one_full_notary_among_four_begins_no_passes() {
 }
 
 /// The leader knows the size of a notary's disk, and not how full it is. So another always seems to have room.
-#[test]
-fn a_pass_is_halved_soon_if_every_notary_is_too_full_for_a_mapper() {
+fn notaries_too_full_for_a_mapper(workers: usize) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let mapper_bytes = model().stages[0].forward_bytes / 80;
     let notary_with = |disk_bytes| MachineModel { disk_bytes, ..MachineModel::NOTARY };
     let notaries = [(); 4].map(|()| grid.add_notary(notary_with(7 * mapper_bytes)));
-    add(&mut grid, WORKERS as usize, MachineModel::HOME);
+    add(&mut grid, workers, MachineModel::HOME);
     notaries.into_iter().for_each(|it| grid.set_machine(it, notary_with(mapper_bytes * 3 / 4)));
-    grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, Spread::Pieces(1)));
+    grid
+}
+
+#[test]
+fn a_lie_is_settled_soon_and_without_passes_if_every_notary_is_too_full_for_a_mapper() {
+    let mut grid = notaries_too_full_for_a_mapper(WORKERS as usize);
+    let liar = grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, Spread::Pieces(1)));
     let job = grid.submit(model().with_audit_rate(1.0));
+    wait(&mut grid, |grid| grid.totals().full_disks > 0);
+    let began = grid.now();
+    wait(&mut grid, |grid| grid.is_convicted(liar) || pass(grid, job).is_some());
+    let took = grid.now() - began;
+    assert_eq!(passes_until_end(&mut grid, job), []);
+    assert!(took < MINUTE, "{took:?}, and {:?} in all", grid.now() - began);
+}
+
+#[test]
+fn a_pass_is_halved_soon_if_every_notary_is_too_full_for_a_mapper_that_it_must_keep() {
+    let mut grid = notaries_too_full_for_a_mapper(0);
+    let failing = [(); WORKERS as usize].map(|()| grid.add_worker(MachineModel::HOME, Behaviour::GivesUp));
+    let job = grid.submit(model());
     wait(&mut grid, |grid| grid.totals().full_disks > 0);
     let began = grid.now();
     wait(&mut grid, |grid| pass(grid, job).is_some());
     let took = grid.now() - began;
+    failing.into_iter().for_each(|it| grid.set_behaviour(it, Behaviour::Honest));
     finish(&mut grid, job);
     assert!(took < MINUTE, "{took:?}, and {:?} in all", grid.now() - began);
 }
