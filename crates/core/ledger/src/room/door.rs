@@ -134,7 +134,14 @@ impl Ledger {
             let is_expiry_paused = self.awaits_confirmation();
             return Err(Refusal::NoRoom { lacking: in_the_end.unsigned_abs(), is_expiry_paused });
         }
-        let grant = and(more.min(claim::most_on_a_guess(spare(&[lasting, self.added.held.total(), least]))));
+        let mut grant =
+            and(more.min(claim::most_on_a_guess(spare(&[lasting, self.added.held.total(), least]))));
+        // Those that have passed it left only so much. If it waited for more, they could not grow beside that, and so never end.
+        if let Some(left) =
+            self.left_for(upload).filter(|_| self.format() >= 8 && spare(&[others, grant]) < 0)
+        {
+            grant.other = left.other.saturating_add(own_lasting.other).clamp(least.other, grant.other);
+        }
         let reserved = self.reserved_against(upload, has_claim);
         let refusal = if spare(&[others, grant]) < 0 || !self.waiting_for_room.is_empty() {
             self.room_taken(grant.bytes())

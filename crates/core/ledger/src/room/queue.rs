@@ -120,9 +120,18 @@ impl Ledger {
         Some(passing.fold(first.wanted, |sum, dataset| sum.with(dataset.grant, u64::saturating_add)))
     }
 
+    /// What has been left for an upload beyond its lasting grant, if it is the first and others have passed it.
+    pub(super) fn left_for(&self, upload: &Upload) -> Option<Footprint> {
+        let first = self.added.queue.waiters.front().filter(|first| first.is(&upload.owner, &upload.key))?;
+        self.live_passers().next().map(|_| first.wanted)
+    }
+
     pub(super) fn note_passed(&mut self, id: JobId) {
+        self.added.queue.passed = self.live_passers().chain([id]).collect();
+    }
+
+    fn live_passers(&self) -> impl Iterator<Item = JobId> {
         let is_live = |id: &JobId| self.running.contains(id) || self.datasets.uploads().contains(id);
-        self.added.queue.passed =
-            self.added.queue.passed.iter().copied().filter(is_live).chain([id]).collect();
+        self.added.queue.passed.iter().copied().filter(is_live)
     }
 }

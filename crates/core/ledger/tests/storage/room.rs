@@ -549,19 +549,23 @@ fn the_estimates_for_a_submitters_own_code_share_one_quota() {
     assert_eq!(grid.free_mb(), 620);
 }
 
-/// Expected to fail: see journal/bugs/two-uploads-wait-for-each-other.md.
 #[test]
-#[should_panic(expected = "each waits for the other")]
 fn of_two_uploads_that_have_waited_for_a_backup_one_goes_on() {
-    let mut grid = Grid::with_store();
-    grid.acknowledge(1, 600, 0);
-    begin_backup(&mut grid, 7);
-    grid.stop(1);
-    let guess =
-        Terms { result: ResultSize::Estimated { bytes: u64::MAX, percent_of_input: 0 }, ..given(150, 0) };
-    assert!(matches!(grid.begin(2, guess.clone()), Outcome::Refused(Refusal::RoomHeld { .. })));
-    grid.apply(Command::EndBackup(7));
-    assert_eq!(grid.begin(3, given(0, 400)), Outcome::Opened(JobId(3)));
-    let first_goes_on = grid.begin(2, guess) == Outcome::Opened(JobId(2));
-    assert!(first_goes_on || grid.charge(3, piece(3, MB)), "each waits for the other");
+    let who_goes_on = |format| {
+        let mut grid = Grid::in_format(format);
+        grid.measure(DISK_BYTES);
+        grid.acknowledge(1, 600, 0);
+        begin_backup(&mut grid, 7);
+        grid.stop(1);
+        let guess =
+            Terms { result: ResultSize::Estimated { bytes: u64::MAX, percent_of_input: 0 }, ..given(150, 0) };
+        assert!(matches!(grid.begin(2, guess.clone()), Outcome::Refused(Refusal::RoomHeld { .. })));
+        grid.apply(Command::EndBackup(7));
+        assert_eq!(grid.begin(3, given(0, 400)), Outcome::Opened(JobId(3)));
+        let first_goes_on = grid.begin(2, guess) == Outcome::Opened(JobId(2));
+        grid.reload();
+        assert!(grid.free_mb() >= 0);
+        [first_goes_on && grid.charge(2, piece(2, 150 * MB)), grid.charge(3, piece(3, MB))]
+    };
+    assert_eq!([7, 8].map(who_goes_on), [[false; 2], [true; 2]]);
 }
