@@ -49,6 +49,11 @@ fn deleting_an_upload_that_a_restore_reopened_frees_its_result() {
 }
 
 #[test]
+fn a_notary_uses_a_disk_that_is_grown_while_it_runs() {
+    play("grown-disk-needs-restart", None);
+}
+
+#[test]
 fn an_endless_output_fails_its_job_on_well_filled_disks() {
     play("endless-output-never-fails", None);
 }

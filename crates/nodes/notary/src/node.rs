@@ -22,7 +22,8 @@ use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 
 use crate::{
-    Config, NotaryRole, http, incoming, notary::Notary, owner, site_link::SiteLink, store_lock::StoreLock,
+    Config, NotaryRole, http, incoming, notary::Notary, owner, room::MEASURE_EVERY, site_link::SiteLink,
+    store_lock::StoreLock,
 };
 
 /// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
@@ -155,6 +156,7 @@ impl NotaryNode {
                     why = notary.until_should_withdraw() => why,
                     never = track_session(&notary, &runner) => match never {},
                     never = report_refused_writes(&notary, &runner) => match never {},
+                    never = follow_disk_size(&notary, &runner) => match never {},
                     never = announce_parts(&notary, &runner) => match never {},
                 };
                 // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
@@ -234,6 +236,17 @@ async fn report_refused_writes(notary: &Notary, runner: &Runner) -> Infallible {
             && shares_disk
         {
             runner.report(Report::StoreFull { job, bytes });
+        }
+    }
+}
+
+/// An operator may grow the disk in place. One that shrinks needs no lower limit, since its reserve refuses the writes.
+async fn follow_disk_size(notary: &Notary, runner: &Runner) -> Infallible {
+    loop {
+        tokio::time::sleep(MEASURE_EVERY).await;
+        let disk = notary.disk.clone();
+        if let Ok(Ok(bytes)) = tokio::task::spawn_blocking(move || disk.usable_bytes()).await {
+            runner.raise_disk_limit(bytes);
         }
     }
 }

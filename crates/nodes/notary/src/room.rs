@@ -30,7 +30,7 @@ use crate::{
     ungranted::Excesses,
 };
 
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A large store is measured less often: that takes at most one part in this many of the time.
 const MEASURING_ONE_IN: u32 = 200;
 /// Less than this comes and goes on a full disk all the time.

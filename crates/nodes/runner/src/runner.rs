@@ -164,14 +164,26 @@ impl Runner {
     /// limit is reached as those end. The grid hears of the cores at the next [`set_paused`](Self::set_paused).
     pub fn set_limits(&self, cores: u32, memory_bytes: u64, disk_bytes: u64, long_tasks: bool) {
         let before = self.node.limits();
-        let limits = Limits {
+        self.replace_limits(Limits {
             cores,
             memory_bytes,
             disk_bytes,
             task_time: Limits::task_time(long_tasks),
-            ..before.clone()
-        };
-        let offer = limits.offer();
+            ..before
+        });
+    }
+
+    /// Raises the limit on disk to this, if it is lower.
+    pub fn raise_disk_limit(&self, disk_bytes: u64) {
+        let before = self.node.limits();
+        if disk_bytes > before.disk_bytes {
+            self.replace_limits(Limits { disk_bytes, ..before });
+        }
+    }
+
+    fn replace_limits(&self, limits: Limits) {
+        let before = self.node.limits();
+        let (cores, disk_bytes, offer) = (limits.cores, limits.disk_bytes, limits.offer());
         self.node.cpu.resize(cores, limits.kernels_bytes());
         self.node.output_store.set_limits(&limits);
         *self.node.limits.write().unwrap() = limits;
