@@ -145,6 +145,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [few-parts-grant-too-much](few-parts-grant-too-much.md) | An input of few parts deadlocks its job |
 | [filled-disk-fails-job-that-fits](filled-disk-fails-job-that-fits.md) | A job that fitted failed when another program filled the disks |
 | [freed-room-refused](freed-room-refused.md) | A job was refused just after the operator had made room |
+| [full-notary-gets-work](full-notary-gets-work.md) | A notary whose disk was full went on getting work, and several could cut a job into passes |
 | [full-owner-keeps-surplus](full-owner-keeps-surplus.md) | With small notaries, a reboot's surplus was never shed |
 | [grown-disk-needs-restart](grown-disk-needs-restart.md) | A notary does not use a disk that was grown under it for its runs |
 | [growth-keeps-dataset-copies](growth-keeps-dataset-copies.md) | After `add-host`, a dataset's surplus copies deadlock a job |
