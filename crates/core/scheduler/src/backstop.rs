@@ -6,11 +6,8 @@
 //! `docs/threat-model.md` has the bound that follows.
 //!
 //! A task is [`awaited`] from the moment at which the ledger has its inputs, whether or not anybody was given it. Once it
-//! has waited for its stage's [`allowance`] it is *rescued*, in steps that are each an allowance apart:
-//!
-//! 1. A worker that is drawn at random, by account, runs it.
-//! 2. A notary runs it.
-//! 3. The inputs that this notary has not received are rescued in turn. That ends at the job's input, which notaries hold.
+//! has waited for its stage's [`allowance`] it goes through the first two of [the rescues](crate::rescue), an allowance apart: a random worker runs it,
+//! and then a notary. After that, the inputs that this notary has not received are rescued in turn. That ends at the job's input, which notaries hold.
 //!
 //! The waits that are next in turn are [noted](notes) in the ledger, so a new leader [goes on](resume) with them.
 //!
@@ -29,14 +26,10 @@ use rand::{
 };
 
 use crate::{
-    params::{
-        ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, ALLOWANCE_TASK_RATE, CANDIDATES_MAX, NOTE_PERIOD_MIN,
-        RESCUES_ONE_IN,
-    },
+    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, ALLOWANCE_TASK_RATE, CANDIDATES_MAX, RESCUES_ONE_IN},
     policy::{audits, needs, outsized, passes, retry},
-    standstill,
+    rescue::{Guard, Rescue},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
-    step::attempts,
 };
 
 /// The grid that a job shares with others, as far as an [`allowance`] depends on it.
@@ -134,18 +127,11 @@ pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureK
     }
 }
 
-/// Whether an attempt belongs to a rescue that is still needed, whatever the estimates make of it.
-pub(crate) fn is_rescuer(state: &State, attempt: &AttemptState) -> bool {
-    let rescues = &state.stage(attempt.job, attempt.task.stage).waits.rescues;
-    rescues.get(&attempt.task.index).is_some_and(|rescue| rescue.attempts.contains(&attempt.id))
-        || standstill::is_helper(state, attempt)
-}
-
-/// Lets time pass for a job, and takes the steps that are due. No time passes while it has no worker or no notary.
-pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Duration) {
+/// Lets time pass for a job, and returns the rescues that are due. No time passes while it has no worker or no notary.
+pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Duration) -> Vec<Rescue> {
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len();
     if workers == 0 || retry::are_notaries_out(state, job.id) {
-        return;
+        return Vec::new();
     }
     let grid = GridSize {
         accounts: state.fleet.eligible_accounts().len().min(workers) as u32,
@@ -155,6 +141,7 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
     let rescues_max = grid.accounts.div_ceil(RESCUES_ONE_IN * grid.jobs) as usize;
     // An earlier leader's rescuers may still be on their way here.
     let may_act = !state.is_expecting_runners();
+    let mut rescues = Vec::new();
     // Readers go first, so that the inputs which they lack are rescued in the same tick.
     for stage in (0..job.stages.len() as u8).rev() {
         let allowance = allowance(job.assigned_pipeline(), job.unpacked_bytes(), stage, grid);
@@ -166,10 +153,11 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
         waits.begin_rescues(rescues_max);
         let due = waits.rescues.iter().filter(|(_, rescue)| waits.has_passed(rescue.deadline));
         for index in due.map(|(&index, _)| index).collect::<Vec<_>>() {
-            take_next_step(state, rng, job, TaskId::new(stage, index));
+            rescues.extend(next_step(state, rng, job, TaskId::new(stage, index)));
         }
         await_lacked_inputs(state, job, stage);
     }
+    rescues
 }
 
 /// What a successor needs in order to go on with the waits of all jobs.
@@ -193,7 +181,8 @@ pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
     }
 }
 
-fn take_next_step(state: &mut State, rng: &mut impl Rng, job: &Job, id: TaskId) {
+/// Moves an overdue task on to its next step, and returns the attempt that this calls for.
+fn next_step(state: &mut State, rng: &mut impl Rng, job: &Job, id: TaskId) -> Option<Rescue> {
     let waits = &state.stage(job.id, id.stage).waits;
     let last_step = waits.rescues[&id.index].step;
     // Only the ledger's draw may name an auditor, so an overdue audit goes straight to a notary.
@@ -222,18 +211,16 @@ fn take_next_step(state: &mut State, rng: &mut impl Rng, job: &Job, id: TaskId) 
         let notary = notary.filter(|_| notary_run(state, job, id).is_none());
         (RescueStep::Notary, notary.map(|notary| (AttemptKind::Adjudicate, notary)))
     } else {
-        return;
+        return None;
     };
 
-    let attempt = attempt.map(|(kind, runner)| attempts::assign(state, job, id, kind, runner));
     let waits = &mut state.stage_mut(job.id, id.stage).waits;
     let deadline = waits.next_deadline();
     let rescue = waits.rescues.get_mut(&id.index).expect("its step was due");
     (rescue.step, rescue.deadline) = (step, deadline);
-    rescue.attempts.extend(attempt);
-    state.rescues += u32::from(attempt.is_some());
     state.dirty.insert((job.id, id));
-    state.note_waits_at = state.note_waits_at.min(state.now + NOTE_PERIOD_MIN);
+    state.note_waits_soon();
+    attempt.map(|(kind, runner)| Rescue::Run { task: id, kind, runner, by: Guard::Backstop })
 }
 
 /// The accounts that run the task or hold its output, and so may be why it is overdue.

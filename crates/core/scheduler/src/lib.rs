@@ -15,13 +15,14 @@
 //!
 //! - `events` records what happened.
 //! - `step` carries out what the policies decide.
+//! - `backstop` and `standstill` say when a job needs a `rescue`.
 //! - `policy` holds every decision, as functions that change nothing. Start with `policy::redo`, the one rule for
 //!   slow and hostile workers, and `policy::placement`, which says who gets a task.
 //! - `throughput` measures links and transfers, and is the only module that can change those figures.
 //! - `state` holds the facts, and keeps its own indexes true.
 //! - `params` holds every number that could be tuned.
 //!
-//! Two modules guard against all of these being wrong or fooled. `standstill` notices within minutes that a whole job has stopped, and
+//! The two guards are there in case the policies are wrong or fooled. `standstill` notices within minutes that a whole job has stopped, and
 //! makes it move. `backstop` gives each task a far longer deadline that no worker can move, which bounds a job that only crawls.
 //!
 //! `activity`, `workload`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
@@ -36,6 +37,7 @@ mod interface;
 mod meter;
 mod params;
 mod policy;
+mod rescue;
 mod standstill;
 mod state;
 mod step;
@@ -90,9 +92,7 @@ impl Scheduler {
         // Those that have begun keep the room for their tasks.
         jobs.sort_by_key(|job| job.progress.committed == 0);
         jobs.into_iter().for_each(|job| state.open_job(job));
-        step::passes::resume(state, ledger);
-        backstop::resume(state, ledger);
-        standstill::note::resume(state, ledger);
+        step::handover::resume(state, ledger);
     }
 
     /// Replaces a scheduler that has panicked, within its term. The new one is [`without_jobs`](Self::without_jobs), and takes over as

@@ -4,37 +4,31 @@
 //! A job *moves* when the ledger takes an outcome that is [new work](is_new_work), or when a notary receives bytes from a worker that it has not had.
 //! Making a lost output again is no movement, or churn would hide every standstill. Nor is a spot check, or a notary's run of what workers should have run.
 //!
-//! Each time that it has stood still for its [`patience`], one more step is taken. The earlier ones go on:
-//!
-//! 1. Notaries [help]: they run what the job waits for, a few tasks at a time. Holders that starve a notary are left out of the job.
-//! 2. If work finds no runner, the attempts that wait for inputs end, which frees their slots and their room.
-//! 3. If the notaries have no room either, later jobs give way there, and the pass is halved.
+//! Each time that it has stood still for its [`patience`], it takes one more step in [the sequence of rescues](crate::rescue), beginning with the
+//! notaries' [help]. The earlier steps go on.
 //!
 //! Slow work cannot be told from stuck work, so a step takes nothing from a worker unless a notary has seen that worker fail, or all
 //! milder steps have. A false alarm doubles the patience. Auditors are never drawn again: a notary's run ends their audit.
 
 mod arrivals;
-mod help;
+pub(crate) mod help;
 pub(crate) mod note;
 
 use std::time::Duration;
 
-use assay_commitment::NodeId;
 use assay_dataflow::{Budget, TaskId};
-use assay_ledger::{AccountId, Job, Ledger, OutputStatus};
+use assay_ledger::{Job, OutputStatus};
 use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
 use self::arrivals::Seen;
 use crate::{
-    backstop,
     params::{
-        LEFT_OUT_PATIENCES, LEFT_OUT_PER_STEP_MIN, NOTE_PERIOD_MIN, PATIENCE_DOUBLINGS_MAX,
-        PATIENCE_HOME_RATE, PATIENCE_MIN, PATIENCE_SLOW_MAX, PATIENCE_SLOW_RATE, UNBELIEVED_ONE_IN,
-        WATCH_PERIOD,
+        LEFT_OUT_PATIENCES, LEFT_OUT_PER_STEP_MIN, PATIENCE_DOUBLINGS_MAX, PATIENCE_HOME_RATE, PATIENCE_MIN,
+        PATIENCE_SLOW_MAX, PATIENCE_SLOW_RATE, UNBELIEVED_ONE_IN, WATCH_PERIOD,
     },
-    policy::{needs, passes, retry},
-    state::{AttemptState, RunnerState, SlotPool, State, Step},
-    step::{self, eviction},
+    policy::{needs, retry},
+    rescue::Rescue,
+    state::{AttemptState, SlotPool, State, Step},
 };
 
 /// How long a job may stand still before each step: a minute, the time for one task's part of the input, and all the fuel of the heaviest task
@@ -75,26 +69,23 @@ fn is_excused(state: &State, job: &Job) -> bool {
         || retry::are_notaries_out(state, job.id)
 }
 
-/// Lets time pass for a job, and takes the steps that are due.
-pub(crate) fn tick(state: &mut State, ledger: &Ledger, job: &Job) {
+/// Lets time pass for a job, and returns the rescues that are due, but for the notaries' [help]. `None` if no time passes for it.
+pub(crate) fn tick(state: &mut State, job: &Job) -> Option<Vec<Rescue>> {
     let soft = &state.jobs[&job.id];
     let elapsed = state.now - soft.watch.looked_at.max(soft.opened);
     // An earlier leader's runners may still be on their way here.
     if state.is_expecting_runners() {
-        return;
+        return None;
     }
     if is_excused(state, job) {
         let (now, watch) = (state.now, &mut state.job_mut(job.id).watch);
         watch.looked_at = now;
-        return;
+        return None;
     }
-    if elapsed >= WATCH_PERIOD {
-        look(state, ledger, job, elapsed);
-    }
-    help::start_helpers(state, job);
+    Some(if elapsed >= WATCH_PERIOD { look(state, job, elapsed) } else { Vec::new() })
 }
 
-fn look(state: &mut State, ledger: &Ledger, job: &Job, elapsed: Duration) {
+fn look(state: &mut State, job: &Job, elapsed: Duration) -> Vec<Rescue> {
     let patience = patience(state, job);
     // A leader that was frozen has yet to hear what happened meanwhile.
     let elapsed = elapsed.min(patience / 4);
@@ -109,15 +100,17 @@ fn look(state: &mut State, ledger: &Ledger, job: &Job, elapsed: Duration) {
     if watch.alarm.is_none() {
         watch.spent = (watch.spent - seen.paid_for.div_duration_f64(patience)).max(0.0);
     }
-    if watch.spent >= 1.0 {
-        take_next_step(state, ledger, job);
-    }
+    let mut due = if watch.spent >= 1.0 { next_step(state, job) } else { Vec::new() };
     let watch = &state.jobs[&job.id].watch;
     if watch.alarm.is_some() {
-        leave_out_holders(state, job, seen, patience * LEFT_OUT_PATIENCES);
+        let starved = seen.starved.iter().copied().filter(|id| watch.helpers.contains(id));
+        let starved: Vec<_> = starved.map(Rescue::EndHelper).collect();
+        due.extend(holders_to_leave_out(state, job, seen, patience * LEFT_OUT_PATIENCES));
+        due.extend(starved);
     } else if watch.holds_readers && !is_anything_queued(state, job) {
         hold_readers(state, job, false);
     }
+    due
 }
 
 /// How many times as long the first step takes while readers say that bytes reach them, since a helper would take the uplinks from those.
@@ -129,36 +122,21 @@ fn slowing(state: &State, job: &Job) -> u32 {
     if is_flowing && watch.alarm.is_none() { 1 << (PATIENCE_DOUBLINGS_MAX - watch.doublings) } else { 1 }
 }
 
-fn take_next_step(state: &mut State, ledger: &Ledger, job: &Job) {
+fn next_step(state: &mut State, job: &Job) -> Vec<Rescue> {
     let (now, watch) = (state.now, &mut state.job_mut(job.id).watch);
     let in_vain = watch.alarm.iter().map(|alarm| &alarm.step).filter(|step| !step.has_helped);
     let full: Vec<_> = in_vain.flat_map(|it| &it.failed).filter(|it| *it.1).map(|it| *it.0).collect();
-    let step = watch.begin_step(now);
+    let (step, mut due) = (watch.begin_step(now), Vec::new());
     if step >= 2 {
         let lacks_runners = is_anything_queued(state, job) || help::is_any_task_unattended(state, job);
         hold_readers(state, job, lacks_runners);
-        if lacks_runners {
-            end_waiting_attempts(state, job);
-        }
+        due.extend(lacks_runners.then_some(Rescue::EndWaiting));
     }
     if step >= 3 && !full.is_empty() {
-        full.iter().for_each(|&notary| eviction::make_room(state, ledger, notary, job.id, u64::MAX));
-        for mappers in passes::divisible_stages(job) {
-            if let Some(half) =
-                passes::half(state, job, mappers).filter(|_| may_halving_help(state, job, mappers, &full))
-            {
-                step::passes::begin(state, job, mappers, half);
-            }
-        }
+        due.push(Rescue::MakeRoom(full));
     }
-    note_soon(state);
-}
-
-/// A narrower pass shrinks only the mappers' outputs. That is no use if nobody needs those, and the `full` notaries have none.
-fn may_halving_help(state: &State, job: &Job, mappers: u8, full: &[NodeId]) -> bool {
-    let mut reducers = job.pipeline.consumers(TaskId::new(mappers, 0));
-    reducers.any(|it| !job.task(it).proven && !state.task(job.id, it).is_held)
-        || full.iter().filter_map(|&it| state.fleet.get(it)).any(|it| it.held_bytes_of(job.id, mappers) > 0)
+    state.note_waits_soon();
+    due
 }
 
 fn is_anything_queued(state: &State, job: &Job) -> bool {
@@ -173,62 +151,23 @@ fn hold_readers(state: &mut State, job: &Job, holds: bool) {
     }
 }
 
-/// Ends the attempts that read an output which nobody holds. They may have the very room that it needs.
-fn end_waiting_attempts(state: &mut State, job: &Job) {
-    let is_waiting = |it: &&AttemptState| {
-        it.job == job.id
-            && it.fetched.is_none()
-            && !it.is_reported
-            && !backstop::is_rescuer(state, it)
-            && !needs::can_fetch(state, job, it.task, it.kind)
-    };
-    let waiting = state.attempts.values().filter(is_waiting);
-    for (id, task, worker) in
-        waiting.map(|it| (it.id, it.task, it.account.and(Some(it.runner)))).collect::<Vec<_>>()
-    {
-        state.end_attempt(id);
-        // It queues as a first try again. Its worker keeps what it has fetched for as long as there is room.
-        let soft = state.task_mut(job.id, task);
-        (soft.was_tried, soft.last_worker) = (!soft.attempts.is_empty(), worker.or(soft.last_worker));
-        state.job_mut(job.id).watch.alarm.iter_mut().for_each(|alarm| alarm.has_intervened = true);
-    }
-    state.job_mut(job.id).forget_back_offs();
-}
-
-/// Has the job go on as if the PCs that keep these reads waiting had been switched off. The notary may be the one at fault, so that
-/// begins with a few accounts, and doubles with each step.
-fn leave_out_holders(state: &mut State, job: &Job, seen: Seen, span: Duration) {
+/// The accounts that keep these reads waiting. The notary may be the one at fault, so that begins with a few, and doubles with each step.
+fn holders_to_leave_out(state: &mut State, job: &Job, seen: Seen, span: Duration) -> Vec<Rescue> {
     let mappers = job.pipeline.stage(job.pipeline.input_stage()).tasks as usize;
     let few = state.fleet.eligible_accounts().len().min(mappers) / UNBELIEVED_ONE_IN as usize;
+    let mut due = Vec::new();
     for account in seen.withholders {
         let is_new = !state.jobs[&job.id].watch.is_left_out(account, state.now);
         let step = step_mut(state, job);
         let allowed = few.max(LEFT_OUT_PER_STEP_MIN).saturating_mul(2usize.saturating_pow(step.number - 1));
         if !is_new || step.accounts_left_out < allowed {
             step.accounts_left_out += usize::from(is_new);
-            leave_out(state, job, account, span);
+            let until = state.now + span;
+            state.job_mut(job.id).watch.leave_out(account, until);
+            due.push(Rescue::LeaveOut(account));
         }
     }
-    // Their places go to tasks that can be helped.
-    for id in seen.starved {
-        if let Some(&AttemptState { task, kind, .. }) =
-            state.attempts.get(&id).filter(|it| is_helper(state, it))
-        {
-            state.job_mut(job.id).watch.arrivals.reads.remove(&(task, kind));
-            state.end_attempt(id);
-        }
-    }
-}
-
-fn leave_out(state: &mut State, job: &Job, account: AccountId, span: Duration) {
-    for worker in state.fleet.of_account(account).map(RunnerState::id).collect::<Vec<_>>() {
-        state.fleet.penalize(worker, state.now, Duration::ZERO);
-        eviction::evict(state, worker, job.id);
-    }
-    let (until, watch) = (state.now + span, &mut state.job_mut(job.id).watch);
-    watch.left_out.insert(account, until);
-    watch.arrivals.unpaid.remove(&account);
-    watch.alarm.iter_mut().for_each(|alarm| alarm.has_intervened = true);
+    due
 }
 
 fn step_mut<'a>(state: &'a mut State, job: &Job) -> &'a mut Step {
@@ -269,14 +208,9 @@ pub(crate) fn note_outcome(state: &mut State, job: &Job, id: AttemptId) {
         });
         watch.reset(was_only_slow);
         if was_noted {
-            note_soon(state);
+            state.note_waits_soon();
         }
     }
-}
-
-/// Whether an alarm has started this attempt.
-pub(crate) fn is_helper(state: &State, attempt: &AttemptState) -> bool {
-    state.jobs[&attempt.job].watch.helpers.contains(&attempt.id)
 }
 
 /// A helper has been given up. Unless its holders may be the cause, its notary gets no other in this step.
@@ -287,8 +221,4 @@ pub(crate) fn note_failure(state: &mut State, id: AttemptId, failure: FailureKin
     {
         *alarm.step.failed.entry(runner).or_default() |= lacked_room;
     }
-}
-
-fn note_soon(state: &mut State) {
-    state.note_waits_at = state.note_waits_at.min(state.now + NOTE_PERIOD_MIN);
 }

@@ -65,7 +65,7 @@ pub use self::{admission::WaitReason, waits::Awaited};
 use crate::{
     Effect, Laps, ProposalId, TermStart,
     meter::RecentMedian,
-    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
+    params::{NOTARY_FAILURES_MAX, NOTE_PERIOD_MIN, RATE_WINDOW_HEARTBEATS},
     throughput::Throughput,
 };
 
@@ -180,6 +180,11 @@ impl State {
     /// The time over which a holder's rate is measured.
     pub fn rate_window(&self) -> Duration {
         self.heartbeat * RATE_WINDOW_HEARTBEATS
+    }
+
+    /// A rescue has taken a step, or has ended, which the next leader should know.
+    pub fn note_waits_soon(&mut self) {
+        self.note_waits_at = self.note_waits_at.min(self.now + NOTE_PERIOD_MIN);
     }
 
     /// Whether the old leader's own runners may still be on their way here.
@@ -406,6 +411,18 @@ impl State {
 impl State {
     pub fn attempts_at(&self, job: JobId, task: TaskId) -> impl Iterator<Item = &AttemptState> + Clone {
         self.task(job, task).attempts.iter().map(|id| &self.attempts[id])
+    }
+
+    /// Whether an attempt belongs to a rescue that is still needed, whatever the estimates make of it.
+    pub fn is_rescuer(&self, attempt: &AttemptState) -> bool {
+        let rescues = &self.stage(attempt.job, attempt.task.stage).waits.rescues;
+        rescues.get(&attempt.task.index).is_some_and(|rescue| rescue.attempts.contains(&attempt.id))
+            || self.is_helper(attempt)
+    }
+
+    /// Whether the rule of progress has started an attempt.
+    pub fn is_helper(&self, attempt: &AttemptState) -> bool {
+        self.jobs[&attempt.job].watch.helpers.contains(&attempt.id)
     }
 
     pub fn attempts_of(&self, runner: NodeId) -> BTreeSet<AttemptId> {

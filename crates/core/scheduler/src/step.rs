@@ -5,13 +5,14 @@ pub(crate) mod attempts;
 mod cut_off;
 pub(crate) mod early;
 pub(crate) mod eviction;
-mod handover;
+pub(crate) mod handover;
 pub(crate) mod passes;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 pub(crate) mod probation;
 mod reconsider;
 mod redo;
+pub(crate) mod rescue;
 pub(crate) mod splits;
 mod tick;
 pub(crate) mod withheld;
@@ -21,7 +22,7 @@ use assay_protocol::ToRunner;
 use rand::Rng;
 
 use crate::throughput::timing;
-use crate::{ProposalId, backstop, policy::admit, standstill, state::State};
+use crate::{ProposalId, policy::admit, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.takeover.is_listening(state.now) {
@@ -36,8 +37,11 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         state.disks = state.fleet.census().disks();
         state.cores = state.fleet.cores();
         let elapsed = state.now - state.last_tick;
-        state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
-        state.active_jobs(ledger).into_iter().for_each(|job| standstill::tick(state, ledger, job));
+        state
+            .active_jobs(ledger)
+            .into_iter()
+            .for_each(|job| rescue::overdue_tasks(state, rng, ledger, job, elapsed));
+        state.active_jobs(ledger).into_iter().for_each(|job| rescue::still_job(state, ledger, job));
         if let Some(jobs) = admit::awaited_in_vain(state, ledger) {
             state.propose_once(ProposalId::Unrunnable, Command::Unrunnable(jobs));
         }

@@ -172,7 +172,7 @@ pub(super) fn gave_up(
     let lacked_room = state.attempts[&id].lacks_room
         || matches!(error.kind, FailureKind::DiskFull | FailureKind::OutputTooLarge);
     // The alarm may be false, so a helper's full disk evicts nothing yet.
-    if standstill::is_helper(state, &state.attempts[&id]) {
+    if state.is_helper(&state.attempts[&id]) {
         standstill::note_failure(state, id, error.kind, lacked_room);
         return state.end_attempt(id);
     }
@@ -187,7 +187,7 @@ pub(super) fn gave_up(
     if !is_cleared && !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
         return attempts::end_late_or_given_up(state, ledger, id);
     }
-    let is_rescuer = backstop::is_rescuer(state, &state.attempts[&id]);
+    let is_rescuer = state.is_rescuer(&state.attempts[&id]);
     if let Some(account) = state.attempts[&id].account.filter(|_| is_outage) {
         let now = state.now;
         state.job_mut(job).outage_claims.insert(account, now);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger, RoomWait};
 
-use super::{estimate, eviction, turns};
+use super::{estimate, eviction, standing, turns};
 use crate::{
     params::{SMALL_JOBS_DISK_ONE_IN, TINY_JOB_BYTES_MAX, TINY_JOB_FUEL_MAX},
     state::{Admission, JobClass, Lane, SlotPool, State, WaitReason},
@@ -127,7 +127,7 @@ fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
 /// Whether earlier jobs have had to clear every disk of the pool.
 fn is_shut_out(state: &State, job: &Job, pool: SlotPool) -> bool {
     let mut runners = state.fleet.ranked(job.id, pool);
-    runners.len() > 0 && runners.all(|runner| eviction::is_closed_to(state, job.id, runner))
+    runners.len() > 0 && runners.all(|runner| standing::is_closed_to(state, job.id, runner))
 }
 
 /// The size of the outputs that a job has yet to make or to read, and of its workers' copies of its side inputs.

@@ -14,7 +14,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, eviction, needs, outsized, redo::attempts, sources, splits};
+use super::{estimate, eviction, needs, outsized, redo::attempts, sources, splits, standing};
 use crate::{
     ProposalId,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, SPECULATION_MARGIN},
@@ -196,7 +196,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
         Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
         Some(worker) if has_scratch_in_use(state, job, worker) && lacks_room(worker) => AuditStep::AwaitRoom,
-        Some(worker) if eviction::is_closed_to(state, job.id, worker) => AuditStep::End(Silence::Starved),
+        Some(worker) if standing::is_closed_to(state, job.id, worker) => AuditStep::End(Silence::Starved),
         Some(worker) => AuditStep::Assign(worker.id()),
         None if cannot_run(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,

@@ -13,7 +13,7 @@ use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
-use super::{estimate, needs, retry, standing};
+use super::{estimate, needs, passes, retry, standing};
 use crate::{
     params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN, WORKER_FAILURES_MAX},
     state::{Admission, AttemptState, RunnerState, SlotPool, State},
@@ -25,14 +25,8 @@ pub(crate) fn has_room(state: &State, job: &Job, runner: &RunnerState, bytes: u6
         bytes <= runner.disk_bytes.saturating_sub(taken).saturating_sub(estimate::attached_bytes(job))
     };
     let is_evictable = |other| state.place(other) > state.place(job.id);
-    !is_closed_to(state, job.id, runner)
+    !standing::is_closed_to(state, job.id, runner)
         && (fits_beside(runner.used_bytes()) || fits_beside(runner.bytes_of(|other| !is_evictable(other))))
-}
-
-/// Whether an earlier job has cleared this disk. Were later ones let back in, they could take the room before each of its retries.
-pub(crate) fn is_closed_to(state: &State, job: JobId, runner: &RunnerState) -> bool {
-    runner.cleared_for.is_some_and(|other| state.place(other) < state.place(job))
-        && state.jobs[&job].admission != Admission::Tiny
 }
 
 /// The job that loses its bytes on this disk next, to a write of `writer`'s. The largest goes first, so that few are hurt.
@@ -64,18 +58,11 @@ pub(crate) fn is_room_to_come(state: &State, job: &Job, failed: &AttemptState, r
             && !other.is_late
             // A suspect may take any time to send what it is accused of, and the run that would settle that is what waits for room.
             && (other.kind != AttemptKind::Seal || !job.task(other.task).disputed)
-            && !may_await(job, other, failed.task)
+            && !passes::may_await(job, other, failed.task)
             && !other.kind.is_background(&job.pipeline, other.task)
             && needs::can_fetch(state, job, other.task, other.kind)
     };
     awaits_others || runner.attempts.iter().any(|id| may_finish(&state.attempts[id]))
-}
-
-/// Whether an attempt is a reducer that is still fetching, and so may be waiting for this very mapper.
-pub(crate) fn may_await(job: &Job, attempt: &AttemptState, mapper: TaskId) -> bool {
-    attempt.job == job.id
-        && job.pipeline.shuffled_from(attempt.task.stage) == Some(mapper.stage)
-        && attempt.fetched.is_none()
 }
 
 /// Whether a worker that has yet to fail at this attempt's task has room for it. Its size is an estimate, which is believed

@@ -8,12 +8,12 @@
 
 use std::cmp::Reverse;
 
-use assay_commitment::PieceRef;
+use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::{Job, scratch_bytes};
 use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
-use super::{estimate, eviction, standing};
+use super::{estimate, standing};
 use crate::{
     params::{
         AMPLE_ROOM_FACTOR, DISK_OVER_MEDIAN_MAX, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
@@ -97,6 +97,13 @@ pub(crate) fn half(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
     let stage = state.stage(job.id, mappers);
     let width = stage.pass.reducers.among(reducer_count(job, mappers)).len();
     (width > 1 && stage.available > 0).then(|| plan(state, job, mappers, width.div_ceil(2) as f64))?
+}
+
+/// A narrower pass shrinks only the mappers' outputs. That is no use if nobody needs those, and the `full` notaries have none.
+pub(crate) fn may_halving_help(state: &State, job: &Job, mappers: u8, full: &[NodeId]) -> bool {
+    let mut reducers = job.pipeline.consumers(TaskId::new(mappers, 0));
+    reducers.any(|it| !job.task(it).proven && !state.task(job.id, it).is_held)
+        || full.iter().filter_map(|&it| state.fleet.get(it)).any(|it| it.held_bytes_of(job.id, mappers) > 0)
 }
 
 /// Whether a reducer may yet need its pieces, or the tasks that read it alone may yet need its output's room.
@@ -227,7 +234,7 @@ pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> 
     let pieces_bytes =
         |worker: &RunnerState| divisible_stages(job).map(|it| worker.held_bytes_of(job.id, it)).max();
     // Of the reducers that wait for a mapper, each worker's oldest never gives its room back.
-    let may_await_it = |other: &&AttemptState| eviction::may_await(job, other, failed.task);
+    let may_await_it = |other: &&AttemptState| may_await(job, other, failed.task);
     let may_fit = |worker: &RunnerState| {
         let waiting = worker.attempts.iter().map(|id| &state.attempts[id]).find(may_await_it).into_iter();
         let staying_bytes = waiting.map(|it| it.cost.disk).chain(pieces_bytes(worker));
@@ -235,6 +242,13 @@ pub(crate) fn may_fit_later(state: &State, job: &Job, failed: &AttemptState) -> 
             && staying_bytes.fold(failed.cost.disk, u64::saturating_add) <= worker.disk_bytes
     };
     failed.pool != SlotPool::Notary && state.fleet.ranked(job.id, failed.pool).any(may_fit)
+}
+
+/// Whether an attempt is a reducer that is still fetching, and so may be waiting for this very mapper.
+pub(crate) fn may_await(job: &Job, attempt: &AttemptState, mapper: TaskId) -> bool {
+    attempt.job == job.id
+        && job.pipeline.shuffled_from(attempt.task.stage) == Some(mapper.stage)
+        && attempt.fetched.is_none()
 }
 
 fn reducer_count(job: &Job, mappers: u8) -> u32 {

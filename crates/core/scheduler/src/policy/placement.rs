@@ -202,7 +202,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     fn is_closed(&self, runner: &RunnerState) -> bool {
-        eviction::is_closed_to(self.state, self.job.id, runner)
+        standing::is_closed_to(self.state, self.job.id, runner)
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran

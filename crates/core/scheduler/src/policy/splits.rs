@@ -12,7 +12,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::SPLIT_COPIES_SINCE;
 
-use super::{estimate, eviction, shuffle};
+use super::{estimate, shuffle, standing};
 use crate::{
     params::{
         PREFETCH_DISK_ONE_IN, QUOTA_SLACK, SPECULATION_MARGIN, SPLIT_HOLDERS, SPLIT_TRANSFERS_ONE_IN,
@@ -108,7 +108,7 @@ pub(crate) fn may_take(state: &State, job: &Job, id: TaskId, worker: &RunnerStat
         && worker.is_connectable()
         && !worker.is_on_probation
         && worker.uplink.rate() * SPECULATION_MARGIN >= fleet.typical_rate
-        && !eviction::is_closed_to(state, job.id, worker)
+        && !standing::is_closed_to(state, job.id, worker)
         && held_bytes(state, worker.id()) + bytes(state, job)
             <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
         && holders(state, job, id).all(|holder| holder.account != worker.account)

@@ -1,9 +1,9 @@
 //! Which runners a task can count on.
 
-use assay_dataflow::{ProofMethod, TaskId};
+use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
 
-use crate::state::{AttemptState, RunnerState, SlotPool, State};
+use crate::state::{Admission, AttemptState, RunnerState, SlotPool, State};
 
 /// Whether late attempts fill all of a runner's slots. They may wait for a withholder, and then never give them back.
 pub(crate) fn is_clogged(state: &State, runner: &RunnerState, pool: SlotPool) -> bool {
@@ -40,4 +40,10 @@ pub(crate) fn could_take_over(state: &State, job: &Job, failed: &AttemptState, w
     !has_failed(state, job, failed.task, worker)
         && state.attempts_at(job.id, failed.task).all(|it| it.runner != worker.id())
         && state.holders(job, failed.task).all(|holder| holder.id() != worker.id())
+}
+
+/// Whether an earlier job has cleared this disk. Were later ones let back in, they could take the room before each of its retries.
+pub(crate) fn is_closed_to(state: &State, job: JobId, runner: &RunnerState) -> bool {
+    runner.cleared_for.is_some_and(|other| state.place(other) < state.place(job))
+        && state.jobs[&job].admission != Admission::Tiny
 }

@@ -9,12 +9,12 @@ use super::step_mut;
 use crate::{
     params::{HEAD_START, HELPERS_MIN, HELPERS_PER_NOTARY, RESCUES_ONE_IN, SCANNED_MAX, WATCH_PERIOD},
     policy::needs::{self, Readiness, TaskNeeds},
+    rescue::{Guard, Rescue},
     state::{Alarm, AttemptState, Awaited, RunnerState, SlotPool, State, Step},
-    step::attempts,
 };
 
-/// Keeps a few helpers at work for as long as an alarm lasts.
-pub(super) fn start_helpers(state: &mut State, job: &Job) {
+/// Brings up to date which helpers are at work, and what further ones could do.
+pub(crate) fn list_tasks(state: &mut State, job: &Job) {
     let helpers = &mut state.jobs.get_mut(&job.id).expect("it is active").watch.helpers;
     helpers.retain(|id| state.attempts.contains_key(id));
     let Some(alarm) = &state.jobs[&job.id].watch.alarm else { return };
@@ -23,24 +23,26 @@ pub(super) fn start_helpers(state: &mut State, job: &Job) {
         let step = step_mut(state, job);
         (step.to_help, step.list_at) = listed;
     }
+}
 
+/// The next helper to start. A few are kept at work for as long as an alarm lasts.
+pub(crate) fn next(state: &mut State, job: &Job) -> Option<Rescue> {
+    state.jobs[&job.id].watch.alarm.as_ref()?;
     // Their reads must take little of the uplinks, in case those are only slow.
     let of_fleet = HELPERS_MIN.max(state.fleet.eligible_accounts().len() / RESCUES_ONE_IN as usize);
     let most = of_fleet.min(HELPERS_PER_NOTARY * state.fleet.ranked(job.id, SlotPool::Notary).len());
     while state.jobs[&job.id].watch.helpers.len() < most
         && let Some((task, kind)) = step_mut(state, job).to_help.pop()
     {
-        let Some(alarm) = &state.jobs[&job.id].watch.alarm else { return };
+        let alarm = state.jobs[&job.id].watch.alarm.as_ref()?;
         if help_for(state, job, task, alarm) == Some(kind)
-            && let Some(notary) = choose_notary(state, job, task, &alarm.step)
+            && let Some(runner) = choose_notary(state, job, task, &alarm.step)
         {
-            let helper = attempts::assign(state, job, task, kind, notary);
             step_mut(state, job).tried.insert((task, kind));
-            state.job_mut(job.id).watch.helpers.insert(helper);
-            state.dirty.insert((job.id, task));
-            state.rescues += 1;
+            return Some(Rescue::Run { task, kind, runner, by: Guard::RuleOfProgress });
         }
     }
+    None
 }
 
 /// The tasks of a stage that the job waits for: those that the ledger names, and those whose outputs have to be made again.

@@ -103,6 +103,12 @@ impl Watch {
         alarm.step.number
     }
 
+    pub fn leave_out(&mut self, account: AccountId, until: Duration) {
+        self.left_out.insert(account, until);
+        self.arrivals.unpaid.remove(&account);
+        self.alarm.iter_mut().for_each(|alarm| alarm.has_intervened = true);
+    }
+
     pub fn is_left_out(&self, account: AccountId, now: Duration) -> bool {
         self.left_out.get(&account).is_some_and(|&until| now < until)
     }

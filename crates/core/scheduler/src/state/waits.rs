@@ -17,7 +17,7 @@ pub(crate) struct Waits {
     by_task: BTreeMap<u32, Wait>,
     /// The waits that have no rescue yet, the first to be overdue first.
     by_deadline: BTreeSet<(StageTime, u32)>,
-    pub rescues: BTreeMap<u32, Rescue>,
+    pub rescues: BTreeMap<u32, Overdue>,
     /// The outputs that a notary's overdue run of a later task has not received.
     pub lacked: BTreeSet<u32>,
 }
@@ -52,7 +52,7 @@ pub(crate) struct Wait {
 
 /// What the backstop has done about an overdue wait.
 #[derive(Default)]
-pub(crate) struct Rescue {
+pub(crate) struct Overdue {
     pub attempts: Vec<AttemptId>,
     pub step: RescueStep,
     /// When the next step is due.
@@ -109,7 +109,7 @@ impl Waits {
             && self.has_passed(deadline)
         {
             self.by_deadline.pop_first();
-            self.rescues.insert(index, Rescue::default());
+            self.rescues.insert(index, Overdue::default());
         }
     }
 
@@ -138,7 +138,7 @@ impl Waits {
         self.by_task.insert(index, Wait { awaited, since: now, deadline });
         self.lacked.extend(noted.is_lacked.then_some(index));
         match noted.rescue.clone() {
-            Some((step, attempts)) => _ = self.rescues.insert(index, Rescue { attempts, step, deadline }),
+            Some((step, attempts)) => _ = self.rescues.insert(index, Overdue { attempts, step, deadline }),
             None => _ = self.by_deadline.insert((deadline, index)),
         }
     }

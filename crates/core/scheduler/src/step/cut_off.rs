@@ -10,7 +10,6 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use super::probation;
 use crate::{
-    backstop,
     params::{CALL_ROUND_MIN, CALL_ROUNDS, CALLS_PER_ROUND, CUT_OFF_ROUND_FACTOR},
     state::{CallRounds, RunnerState, SlotPool, State},
 };
@@ -47,7 +46,7 @@ fn pass_reads_on(state: &mut State, notary: NodeId) {
     for id in state.attempts_of(notary) {
         let attempt = &state.attempts[&id];
         let is_waiting = attempt.reading.as_ref().is_some_and(|it| it.lacking().next().is_some());
-        if is_waiting && !attempt.is_reported && !backstop::is_rescuer(state, attempt) {
+        if is_waiting && !attempt.is_reported && !state.is_rescuer(attempt) {
             state.end_attempt(id);
         }
     }

@@ -30,6 +30,14 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     }
 }
 
+/// Goes on from where an earlier leader's notes say that it was.
+pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
+    super::passes::resume(state, ledger);
+    backstop::resume(state, ledger);
+    standstill::note::resume(state, ledger);
+}
+
+/// One note has the waits of both guards, and the rescues that are under way.
 fn note_waits(state: &mut State, ledger: &Ledger) {
     // However short its term turns out to be, a leader has noted most of it.
     state.note_waits_at = state.now + (state.now / 4).clamp(NOTE_PERIOD_MIN, NOTE_PERIOD_MAX);

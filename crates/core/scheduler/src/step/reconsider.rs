@@ -55,7 +55,7 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     backstop::observe(state, job, id);
     let (needs, mut is_rescued) = (TaskNeeds::of(state, job, id), false);
     for attempt in state.task(job.id, id).attempts.clone() {
-        if backstop::is_rescuer(state, &state.attempts[&attempt]) {
+        if state.is_rescuer(&state.attempts[&attempt]) {
             is_rescued = true;
         } else if !idle_lines::is_useful_twin(state, job, &state.attempts[&attempt])
             && !needs.are_served_by(job, &state.attempts[&attempt])

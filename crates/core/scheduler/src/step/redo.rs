@@ -1,4 +1,4 @@
-//! Ordering the second runs that `policy::redo` decides on. Apart from the backstop, nothing else has work done twice.
+//! Ordering the second runs that `policy::redo` decides on. Apart from the nothing else has work done twice.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -9,7 +9,6 @@ use assay_protocol::{AttemptId, AttemptKind};
 
 use super::{attempts, probation, withheld};
 use crate::{
-    backstop,
     policy::{
         estimate, needs, outsized, pace,
         placement::{self, Placement, Share},
@@ -174,7 +173,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
             && it.reading.as_ref().is_some_and(ReadProgress::is_making_no_progress)
     };
     let runs = job.pipeline.consumers(id).flat_map(|reader| state.attempts_at(job.id, reader));
-    let runs = runs.filter(|it| reach::is_run_cut_off(state, job, it) && !backstop::is_rescuer(state, it));
+    let runs = runs.filter(|it| reach::is_run_cut_off(state, job, it) && !state.is_rescuer(it));
     let reads = seals::reading_tasks(job, id).flat_map(|task| state.attempts_at(job.id, task));
     let reads = reads.filter(|it| it.reading.as_ref().is_some_and(|reading| reading.stage == id.stage));
     let starved = reads.filter(is_starved).chain(runs);
@@ -198,7 +197,7 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
     if (is_on_a_staller
         || idle_lines::is_misplaced(state, job, attempt)
         || pace::is_too_early(state, job, attempt))
-        && !backstop::is_rescuer(state, attempt)
+        && !state.is_rescuer(attempt)
     {
         if is_on_a_staller {
             state.avoid(job.id, task, runner);
@@ -211,10 +210,7 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
         return;
     }
     let is_fetching = attempt.fetched.is_none() && !attempt.is_reported && !state.is_expecting_runners();
-    if is_fetching
-        && needs::lacks_input_from_a_pass(state, job, task, kind)
-        && !backstop::is_rescuer(state, attempt)
-    {
+    if is_fetching && needs::lacks_input_from_a_pass(state, job, task, kind) && !state.is_rescuer(attempt) {
         return state.end_attempt(id);
     }
     let has_waited_for_repair = attempt.has_waited_for_repair

@@ -8,17 +8,18 @@ use rand::{SeedableRng, rngs::StdRng};
 use super::*;
 use crate::{
     Effect, GridSize, allowance,
-    backstop::{is_rescuer, notes, observe, resume, tick},
+    backstop::{notes, observe, resume},
+    step::rescue::overdue_tasks,
 };
 
 /// Lets a little more than so many allowances pass, and returns the attempts that were added meanwhile.
 fn added_in(fixture: &mut Fixture, allowances: u32) -> Vec<(TaskId, AttemptKind, NodeId)> {
-    let Fixture { state, job, .. } = fixture;
+    let Fixture { state, job, ledger, .. } = fixture;
     let rng = &mut StdRng::seed_from_u64(state.last_attempt.0);
     let accounts = state.fleet.eligible_accounts().len() as u32;
     let one = allowance(&job.pipeline, job.input.bytes, 0, GridSize { accounts, notary_cores: 1, jobs: 1 });
     job.pipeline.tasks().for_each(|task| observe(state, job, task));
-    (0..10 * allowances).for_each(|_| tick(state, rng, job, one.mul_f64(0.101)));
+    (0..10 * allowances).for_each(|_| overdue_tasks(state, rng, ledger, job, one.mul_f64(0.101)));
     let added = state.effects.drain(..).map(|effect| match effect {
         Effect::Assign { to, assignment } => (assignment.task, assignment.kind, to),
         other => panic!("the backstop only adds attempts: {other:?}"),
@@ -63,7 +64,7 @@ fn a_read_that_never_ends_has_the_task_run_again_though_the_notary_says_that_it_
     let steps = [(); 2].map(|()| next_step(&mut fixture)).map(|(task, kind, _)| (task, kind));
     assert_eq!(steps, [(REDUCER, AttemptKind::Restore), (REDUCER, AttemptKind::Adjudicate)]);
     // Nothing but the rescue needs that run.
-    assert!(is_rescuer(&fixture.state, &fixture.state.attempts[&fixture.state.last_attempt]));
+    assert!(fixture.state.is_rescuer(&fixture.state.attempts[&fixture.state.last_attempt]));
 }
 
 /// The inputs that are made again for a reducer, when the notary that has taken it over reports these as lacking.
@@ -109,8 +110,8 @@ fn other_answers_do_not_move_a_tasks_deadline() {
     fixture.stage(MAPPER).waits.advance(0.99);
     (1..8).for_each(|index| fixture.commit(0, TaskId::new(0, index), MB));
     added_in(&mut fixture, 0);
-    let Fixture { state, job, .. } = &mut fixture;
-    tick(state, &mut StdRng::seed_from_u64(0), job, seconds(10));
+    let Fixture { state, job, ledger, .. } = &mut fixture;
+    overdue_tasks(state, &mut StdRng::seed_from_u64(0), ledger, job, seconds(10));
     assert_eq!(state.attempts_at(JOB, MAPPER).count(), 1);
 }
 
@@ -152,6 +153,6 @@ fn a_new_leader_goes_on_with_a_rescue_and_keeps_its_attempts() {
     fixture.apply(Command::HandOver(HandoverNote::Waits(notes(&fixture.state))));
     fixture.stage(MAPPER).waits = Default::default();
     resume(&mut fixture.state, &fixture.ledger);
-    assert!(is_rescuer(&fixture.state, &fixture.state.attempts[&fixture.state.last_attempt]));
+    assert!(fixture.state.is_rescuer(&fixture.state.attempts[&fixture.state.last_attempt]));
     assert_eq!(next_step(&mut fixture).1, AttemptKind::Adjudicate);
 }

@@ -7,8 +7,9 @@ use crate::{
     Effect,
     backstop::observe,
     policy::{needs, standing},
-    standstill::{note_failure, note_outcome, tick},
+    standstill::{note_failure, note_outcome},
     state::SlotPool,
+    step::rescue::still_job,
 };
 
 /// A minute, and the time for a part of 5 MB.
@@ -20,7 +21,7 @@ fn added_in(fixture: &mut Fixture, span_s: u64) -> Vec<(TaskId, AttemptKind, Nod
     job.pipeline.tasks().for_each(|task| observe(state, job, task));
     for _ in 0..span_s {
         state.now += seconds(1);
-        tick(state, ledger, job);
+        still_job(state, ledger, job);
     }
     let added = state.effects.drain(..).filter_map(|effect| match effect {
         Effect::Assign { to, assignment } => Some((assignment.task, assignment.kind, to)),
