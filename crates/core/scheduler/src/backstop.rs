@@ -26,7 +26,7 @@ use rand::{
 };
 
 use crate::{
-    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, ALLOWANCE_TASK_RATE, CANDIDATES_MAX, RESCUES_ONE_IN},
+    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_TASK_RATE, CANDIDATES_MAX, HOSTILE_ONE_IN, OVERDUE_MIN},
     policy::{audits, needs, outsized, passes, retry},
     rescue::{Guard, Rescue},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
@@ -69,7 +69,7 @@ pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSiz
     let tasks: u64 = pipeline.stages.iter().map(|stage| u64::from(stage.tasks)).sum();
     let dispatch_s = (tasks / ALLOWANCE_TASK_RATE) as f64;
     let work_s = f64::from(grid.jobs) * (dispatch_s + transfer_s + f64::from(Budget::SLOWDOWN) * compute_s);
-    ALLOWANCE_MIN.saturating_add(Duration::try_from_secs_f64(work_s).unwrap_or(Duration::MAX))
+    OVERDUE_MIN.saturating_add(Duration::try_from_secs_f64(work_s).unwrap_or(Duration::MAX))
 }
 
 /// Brings a task's wait up to date with the ledger.
@@ -138,7 +138,7 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
         notary_cores: state.fleet.ranked(job.id, SlotPool::Notary).map(RunnerState::credible_cores).sum(),
         jobs: state.jobs.len() as u32,
     };
-    let rescues_max = grid.accounts.div_ceil(RESCUES_ONE_IN * grid.jobs) as usize;
+    let rescues_max = grid.accounts.div_ceil(HOSTILE_ONE_IN * grid.jobs) as usize;
     // An earlier leader's rescuers may still be on their way here.
     let may_act = !state.is_expecting_runners();
     let mut rescues = Vec::new();
@@ -163,7 +163,7 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
 /// What a successor needs in order to go on with the waits of all jobs.
 pub(crate) fn notes(state: &State) -> Vec<NotedWait> {
     let accounts = state.fleet.eligible_accounts().len().max(state.takeover.accounts_expected).max(1);
-    let rescues_max = accounts.div_ceil(RESCUES_ONE_IN as usize * state.jobs.len().max(1));
+    let rescues_max = accounts.div_ceil(HOSTILE_ONE_IN as usize * state.jobs.len().max(1));
     let stages = state.jobs.iter().flat_map(|(&id, job)| (0..).zip(&job.stages).map(move |it| (id, it)));
     stages.flat_map(|(job, (at, stage))| stage.waits.notes(job, at, rescues_max)).collect()
 }

@@ -13,20 +13,38 @@ const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+// How far workers are believed. Many rules rest on these.
+
+/// Up to one in this many workers may be hostile. So that share of what readers report is not believed, and that share of a stage
+/// can be redone or rescued at once.
+pub const HOSTILE_ONE_IN: u32 = 16;
+/// A figure that only workers vouch for counts as at most this many times a trusted one: an account's workers, their cores and their
+/// disks against the fleet's median, and a line's rate against a notary's timing of it.
+pub const CLAIMED_OVER_KNOWN_MAX: u32 = 2;
+/// How often in a row an excuse is believed that nobody can check: that a worker holds an output after all (`state::absence`), or that
+/// its answer was overtaken by a change of inputs.
+pub const CLAIMS_MAX: u8 = 3;
+/// An honest size may be this many times what was expected, be it of an output, an account's reads or an upload.
+pub const CREDIBLE_SIZE_FACTOR: u64 = 4;
+/// So many bytes harm no disk and no link. An output of this size needs no audit before it is read, and a job need not wait for room.
+pub const HARMLESS_BYTES: u64 = 64 << 20;
+/// A worker that was measured as slow, or went over its caps, gets no large transfers, and so could never show that it has mended. After
+/// this long it starts afresh.
+pub const MEASUREMENT_LIFETIME: Duration = seconds(600);
+
+/// How many of these tasks hostile workers may have: their share, or all the slots of a worker with one core.
+pub fn few_of(tasks: u32) -> u32 {
+    ATTEMPTS_PER_CORE.max(tasks / HOSTILE_ONE_IN)
+}
+
 // Redoing work (`policy::redo`).
 
-/// Work is redone when waiting for it is expected to take this many times as long as a fresh attempt.
+/// Work is redone when waiting for it is expected to take this many times as long as a fresh attempt, and as what the job's other
+/// transfers have left. Shares are fitted to lines only so well, and those that finish a little late are not worth copying.
 pub const SPECULATION_MARGIN: f64 = 2.0;
-/// A stage's speculation budget is one in this many of its tasks. Each time that it has been spent, redoing work is
-/// counted as more wasteful (`redo::waste_factor`).
-pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
-/// The least budget, in tasks, for small stages. It covers all the slots of a worker with one core.
-pub const SPECULATION_BUDGET_MIN: u32 = 4;
 /// No fresh attempt is expected to be quicker than this, so that a busy machine's hiccup is not taken for a stall.
 pub const FRESH_ATTEMPT_MIN: Duration = millis(1500);
-/// Late attempts double the guess at a stage's time at most so often, and never beyond [`GUESS_MAX`]. From
-/// [`FRESH_ATTEMPT_MIN`] that reaches over an hour.
-pub const GUESS_DOUBLINGS_MAX: u32 = 12;
+/// Late attempts double the guess at a stage's time, but never beyond this.
 pub const GUESS_MAX: Duration = Duration::from_hours(6);
 /// No estimate stands for a longer time, whatever workers claim.
 pub const ESTIMATE_MAX: Duration = Duration::from_hours(24 * 30);
@@ -41,20 +59,16 @@ pub const IDLE_CORE_PRICE: f64 = 0.1;
 pub const EVIDENCE_SHARE: f64 = 0.1;
 /// A holder that is this many times slower than another holder of an output has no say in whether that is copied.
 pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
-/// A holder delays nothing if it will be done within this many times what the job's transfers have left. Shares are fitted to
-/// lines only so well, and those that finish a little late are not worth copying.
-pub const LAG_TOLERATED: f64 = 2.0;
 /// So many of the workers that have lately served a notary well are remembered, for repairs (`policy::redo::withheld`).
 pub const PROVEN_SENDERS_MAX: usize = 512;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
-/// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds.
+/// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds. One that held a
+/// job still is left out of it for as many of the job's patiences.
 pub const PROBATION_FACTOR: u32 = 20;
 pub const PROBATION_MIN: Duration = seconds(60);
 pub const PROBATION_MAX: Duration = seconds(24 * 3600);
-/// An outage is noticed late, so it excuses the delays of this long before.
-pub const EXCUSED_BEFORE_OUTAGE: Duration = seconds(60);
-/// If most accounts are blamed within that time, and at least this many, the cause is taken to be an outage.
+/// If most accounts have lately been blamed, and at least this many, the cause is taken to be an outage.
 pub const BLAMED_IN_OUTAGE_MIN: usize = 4;
 /// An account's delays are kept apart up to this many. Earlier ones are merged, and can no longer be excused one by one.
 pub const BLAMES_MAX: usize = 64;
@@ -71,20 +85,17 @@ pub const CUT_OFF_ROUND_FACTOR: u32 = 5;
 
 // The deadlines that hold whatever workers do (`backstop`).
 
-/// No wait is overdue sooner than this, however small its job.
-pub const ALLOWANCE_MIN: Duration = seconds(60);
+/// Nothing is overdue sooner than this, however small: no task, no job that stands still, and no prefetch. It is twice a lease, and twice
+/// the longest back-off.
+pub const OVERDUE_MIN: Duration = seconds(60);
 /// An account is taken to get through a job's input at this many bytes a second. A k-mer job sends 2.4 times its input,
 /// so this is an uplink of 0.15 Mbit/s that is never idle.
 pub const ALLOWANCE_INPUT_RATE: f64 = 8000.0;
 /// Busy coordinators are taken to get through this many tasks a second. Quiet ones manage over ten times as many.
 pub const ALLOWANCE_TASK_RATE: u64 = 1000;
-/// A stage has one rescue at a time for this many accounts. Jobs share them.
-pub const RESCUES_ONE_IN: u32 = 16;
 
 // A job that has stopped moving (`standstill`).
 
-/// No job stands still sooner than this. It is twice a lease, and twice the longest back-off.
-pub const PATIENCE_MIN: Duration = seconds(60);
 /// A job's patience allows for one task's part of the input to come over a home line, or over a slow one for up to three minutes. The rates
 /// are in bytes a second.
 pub const PATIENCE_HOME_RATE: u64 = 4_000_000;
@@ -96,21 +107,18 @@ pub const PATIENCE_DOUBLINGS_MAX: u32 = 3;
 pub const MOVING_RATE_MIN: f64 = 4000.0;
 /// How often the notaries' reads are looked at.
 pub const WATCH_PERIOD: Duration = seconds(2);
-/// A job has one helper for each `RESCUES_ONE_IN` accounts, or this many, as far as there are notaries for them.
+/// A job has one helper for each `HOSTILE_ONE_IN` accounts, or this many, as far as there are notaries for them.
 pub const HELPERS_MIN: usize = 3;
 pub const HELPERS_PER_NOTARY: usize = 2;
 /// A worker that is given a task during an alarm has this long before it gets a helper.
 pub const HEAD_START: Duration = seconds(10);
 /// The first step may leave out this many accounts, however small the job or the fleet.
 pub const LEFT_OUT_PER_STEP_MIN: usize = 2;
-/// An account is left out for so many times the job's patience.
-pub const LEFT_OUT_PATIENCES: u32 = 20;
 
 // What a leader notes for its successor (`step::handover`).
 
-/// Waits are noted whenever the term has grown by a quarter, within these bounds.
+/// Waits are noted whenever the term has grown by a quarter: at most this often, and at least once in [`OVERDUE_MIN`].
 pub const NOTE_PERIOD_MIN: Duration = seconds(1);
-pub const NOTE_PERIOD_MAX: Duration = seconds(60);
 /// So many waits take about 500 kB. One job on 25,000 workers has 1,563 for each stage.
 pub const NOTED_WAITS_MAX: usize = 16_384;
 /// The accounts are noted once over one in this many have come or gone. That takes 3 kB a second of the log at most.
@@ -123,29 +131,14 @@ pub const NOTE_PERIOD_PER_ACCOUNT: Duration = millis(1);
 pub const RATE_WINDOW_HEARTBEATS: u32 = 5;
 /// What an uplink is taken to carry until it has been measured, in bytes a second: a volunteer's default limit.
 pub const UPLINK_ASSUMED: f64 = 10e6 / 8.0;
-/// At most this many unmeasured workers count at that rate towards the fleet's typical one.
-pub const UPLINKS_ASSUMED_MAX: usize = 4;
 /// The least that a fresh worker's uplink is taken to carry, even if most of the fleet has been measured as slower.
 pub const TYPICAL_UPLINK_MIN: f64 = UPLINK_ASSUMED / 20.0;
 /// The weight of a new measurement in a worker's record.
 pub const RATE_SMOOTHING: f64 = 0.3;
-/// A worker that was measured as slow gets no large transfers, and so would never be measured again. After this long
-/// its record expires, and it gets another chance.
-pub const MEASUREMENT_LIFETIME: Duration = seconds(600);
 /// A stage's typical time and output size are medians over this many accounts, the latest to have finished a task.
 pub const SAMPLES: usize = 31;
-/// A stage's typical time is trusted once one account in `ACCOUNTS_PER_SAMPLE` has given a sample of it, or
-/// `SAMPLES_TRUSTED` accounts have.
-pub const ACCOUNTS_PER_SAMPLE: usize = 16;
+/// A median is trusted once so many accounts have given a sample. Until then, assumed values can outvote theirs.
 pub const SAMPLES_TRUSTED: usize = 5;
-/// Up to one in this many of an output's readers may be lying about what they lack, so that much demand is not
-/// believed.
-pub const UNBELIEVED_ONE_IN: u32 = 16;
-/// The rival of a late attempt is believed without a quorum if it lacks at most one in `UNBELIEVED_ONE_IN` of its
-/// sources, or at most this many.
-pub const FEW_SOURCES_MIN: u32 = 4;
-/// An output that one worker alone has signed is taken to be at most this many times its stage's typical size.
-pub const CREDIBLE_SIZE_FACTOR: u64 = 4;
 /// Until a stage has an output, the first stage is taken to write this many times what it reads, and a later stage
 /// this many times less.
 pub const GROWTH_ASSUMED: u64 = 4;
@@ -159,12 +152,8 @@ pub const COMPUTE_RATE_ASSUMED: f64 = 50e6;
 
 // Timing uplinks (`throughput::timing`).
 
-/// An upload is taken to be this many times the least that its client expects.
-pub const UPLOAD_OVER_EXPECTED: u64 = 4;
 /// Timings take at most one part in this many of a notary's link, if the lines are as fast as the fastest third.
 pub const TIMING_LINK_ONE_IN: f64 = 2.0;
-/// Lines are timed until they carry this many times what the notaries' links do. A shuffle is a few times what crosses those.
-pub const TIMED_OVER_LINK: f64 = 16.0;
 /// A timing that a notary has not reported by then is given up. A shuffle waits no longer for one either.
 pub const TIMING_TIMEOUT: Duration = seconds(10);
 /// Two rates that are this many times apart differ for some other cause than the usual spread of lines and of measurements.
@@ -175,8 +164,6 @@ pub const TIMING_LIFETIME: Duration = seconds(24 * 3600);
 /// The weight of readers' measurement in the record of a worker that has been timed. It is small, because they see less
 /// than the line carries while that is busy with dials, which is just when a shuffle is placed.
 pub const TIMED_RATE_SMOOTHING: f64 = 0.06;
-/// Readers' reports raise a record to at most this many times its timing.
-pub const TIMING_TOLERANCE: f64 = 2.0;
 /// However fast its line is, a worker's share of a stage is at most this many times the median worker's. So 2% of the
 /// workers get at most 6%, and a log-normal fleet loses 1% of its capacity.
 pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;
@@ -194,11 +181,8 @@ pub const INFLOW_OVER_LINK: u64 = 2;
 pub const OUTFLOW_OVER_LINK: f64 = 4.0;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
-/// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many
-/// times its cores, and one more of either for each `PROVEN_TASKS_PER_WORKER` of its tasks that have been proven.
-/// A PC does about that many tasks in a
-/// full-size job, so a large account's limit doubles with each such job.
-pub const WORKERS_OVER_MEDIAN: usize = 2;
+/// An account may have one more worker at work, or one more core, for each so many of its tasks that have been proven. A PC does about
+/// that many in a full-size job, so a large account's limit doubles with each such job.
 pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
 /// How many times its usual number of attempts a runner may be given: if others are waiting for the task, and if
 /// running the task elsewhere would take longer than waiting, because of transfers or dials.
@@ -210,24 +194,21 @@ pub const CANDIDATES_MAX: usize = 64;
 pub const SCANNED_MAX: usize = 1024;
 /// A task whose bytes take less than this to send goes to the least busy worker, without comparing uplinks.
 pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
-/// How many of an apportioned stage's mappers a worker has at a time: one to fetch while another runs.
-pub const MAPPERS_AT_ONCE: usize = 2;
 /// Quotas of reducers, and of mappers that run during an upload, are this many times what would just do.
 pub const QUOTA_SLACK: f64 = 1.5;
 /// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.
 pub const RESCUED_ONE_IN: u32 = 8;
-/// A worker with less than one part in this many of its disk free gives up its redundant copies.
-pub const DISK_RESERVE_ONE_IN: u64 = 4;
+/// Copies that a worker could do without take at most one part in this many of its free disk, and go when no more of the disk is free.
+pub const SPARE_DISK_ONE_IN: u64 = 4;
 /// A piece this small costs less than the request for it, so reducers wait until they can ask for dozens at once.
 pub const TINY_PIECE_BYTES: u64 = 512;
 /// A shuffle is not crowded onto fewer workers than this. Connecting to so many takes only a tenth of a second, and a
 /// small job needs their cores.
 pub const SHUFFLE_WORKERS_MIN: usize = 32;
-/// Tiny tasks are batched (`policy::tiny`) only in a stage that has this many, and this many for each account. In a smaller one
-/// the dials take no time worth saving, and batches would leave workers idle.
-pub const BATCH_FROM_TASKS: usize = 4096;
+/// Tiny tasks are batched (`policy::tiny`) only in a stage that has [`TINY_ATTEMPTS_MAX`], and this many for each account. In a smaller
+/// one the dials take no time worth saving, and batches would leave workers idle.
 pub const BATCH_FROM_TASKS_PER_ACCOUNT: usize = 8;
 /// The tasks of a batch. A notary reads as many tiny outputs in one turn.
 pub const BATCH_TASKS: u32 = ATTEMPTS_PER_CORE * OVERCOMMIT_FOR_REPAIR;
@@ -247,19 +228,15 @@ pub const DOWNLINK_WIDTH: u64 = 4;
 
 /// A pass is planned to take this share of the room for it. The rest is for pieces that are uneven, and outputs that await a seal.
 pub const PASS_FILL: f64 = 0.8;
-/// Passes count on no disk for more than this many of the median. Its size is only its worker's word, and it is behind one line.
-pub const DISK_OVER_MEDIAN_MAX: u64 = 2;
 /// Running the mappers again may make a job this many times as long, before notaries take the tasks that do not fit.
 pub const PASSES_SLOWDOWN_MAX: f64 = 4.0;
-/// A full disk halves a pass only if that takes more than one part in this many of it.
-pub const PASS_IN_THE_WAY_ONE_IN: u64 = 8;
 
 // Jobs that do not fit on the disks together (`policy::admit`).
 
-/// However large a job is, small ones are admitted beside it, to one part in this many of the disks.
-pub const SMALL_JOBS_DISK_ONE_IN: u64 = 8;
-/// A job that fits there is tiny if it writes no more than this, and declares no more fuel.
-pub const TINY_JOB_BYTES_MAX: u64 = 64 << 20;
+/// What takes one part in this many of a disk is in nobody's way. So small jobs are admitted to that much beside a large one, and a full
+/// disk halves a pass only if that takes more.
+pub const MINOR_DISK_ONE_IN: u64 = 8;
+/// A job that fits there is tiny if it writes only [`HARMLESS_BYTES`], and declares no more fuel than this.
 pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
 
 // Workers that others cannot connect to (`policy::reach`).
@@ -268,10 +245,6 @@ pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
 pub const CONNECTABLE_ONE_IN_MIN: usize = 4;
 /// What a notary's link is taken to carry unless its operator has set a limit, in bytes a second.
 pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
-/// This many times what an account was told to read may pass to it (`policy::caps`). Pieces are uneven, and transfers break.
-pub const PASSED_OVER_ASSIGNED: u64 = 4;
-/// An account that has been over its cap for this long starts afresh.
-pub const PASSING_STOP: Duration = Duration::from_mins(10);
 /// Working out an account's caps visits all its attempts, so one that is within them is not looked at again for this long.
 pub const CAPS_LIFETIME: Duration = seconds(10);
 
@@ -288,9 +261,10 @@ pub const ACTIVE_TASKS_OF_SUBMITTER_MAX: u64 = 2_000_000;
 pub const ACTIVE_TASKS_ASSURED: u64 = 100_000;
 /// A job does not wait for its submitter's earlier ones if one of those is this many times as large (`policy::turns`).
 pub const PASSING_FACTOR: f64 = 8.0;
-/// Jobs fill the cores once each has one attempt to compute, and one that is being fetched or checked. A small fleet takes more,
-/// since a tiny job mostly waits for messages.
+/// A core is busy with one attempt to compute, and one that is being fetched or checked. A worker has so many of an apportioned stage's
+/// mappers at a time.
 pub const BUSY_ATTEMPTS_PER_CORE: u64 = 2;
+/// A small fleet takes this many, since a tiny job mostly waits for messages.
 pub const BUSY_ATTEMPTS_MIN: u64 = 16;
 /// As many jobs for each of the notaries' cores may wait for their first proof, and at least this many.
 pub const BUSY_UNPROVEN_JOBS_MIN: u64 = 5;
@@ -303,14 +277,10 @@ pub const UPLOAD_IDLE_MAX: Duration = seconds(3600);
 
 /// Prefetching starts once an upload has gone on for this long.
 pub const PREFETCH_AFTER: Duration = seconds(2);
-/// This many prefetches may be under way for each notary. They fill 3 Gbit/s at 100 Mbit/s each. Those that are under way
-/// when the job is acknowledged are wasted.
+/// This many prefetches may be under way for each notary. Those that are under way when the job is acknowledged are wasted.
 pub const PREFETCHES_PER_NOTARY: usize = 32;
-/// An older one no longer counts. 64 MiB take this long at 9 Mbit/s.
-pub const PREFETCH_ACTIVE_FOR: Duration = seconds(60);
-/// A worker keeps at most this many prefetches, in at most one part in so many of its free disk.
+/// A worker keeps at most this many prefetches.
 pub const PREFETCHES_PER_WORKER: usize = 64;
-pub const PREFETCH_DISK_ONE_IN: u64 = 4;
 
 // Copies of the mappers' input (`policy::splits`).
 
@@ -331,8 +301,6 @@ pub const WORKER_FAILURES_MAX: u8 = 5;
 pub const NOTARY_FAILURES_MAX: u8 = 26;
 pub const RETRY_DELAY_MIN: Duration = millis(250);
 pub const RETRY_DELAY_MAX: Duration = seconds(30);
-/// Answers overtaken by a change of inputs are nobody's fault, but a worker could also send them on purpose.
-pub const STALE_ANSWERS_FORGIVEN: u8 = 3;
 /// When many seals break, one mapper is the likely cause of all. Reading more tables would only waste the link.
 pub const BROKEN_SEALS_TOLERATED: u32 = 8;
 
@@ -343,10 +311,6 @@ pub const AUDIT_RATE: f64 = 0.03;
 /// An account with no proven work has its first commitment audited at this rate. Mappers and reducers are exempt:
 /// auditing one would move a 2,000th of the full-size job again, and a notary is about to check them anyway.
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
-/// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
-/// many bytes. On 30x reads a k-mer table is about 3 shares.
-pub const OUTSIZED_SHARES: u64 = 64;
-pub const OUTSIZED_BYTES_MIN: u64 = 64 << 20;
 /// How many auditors must agree with an outsized output before a notary reads it. With 2% of the accounts hostile,
 /// attackers lose 2,500 accounts for each false one that gets through.
 pub const OUTSIZED_AUDITORS: usize = 2;
@@ -363,8 +327,6 @@ pub const IDLE_REVIEWED_PER_TICK: usize = 512;
 pub const SPARE_RANKINGS_MAX: usize = 2;
 /// A stage's quotas and passes are worked out among the first workers that have room for all of it, but at least so many.
 pub const PLANNED_AMONG_MIN: usize = 4096;
-/// With so many times its size in room, a shuffle needs no passes, however far off its estimate is.
-pub const AMPLE_ROOM_FACTOR: f64 = 16.0;
 /// Source updates are spaced by this much for each reader: 2,000 readers get five a second, however much happens.
 pub const UPDATE_GAP_PER_READER: Duration = Duration::from_micros(100);
 /// A full audit leaves a holder for each auditor. Readers need no more than a few to choose from.
@@ -378,10 +340,6 @@ pub const LISTENING_LULL: Duration = millis(250);
 pub const TAKEOVER_ASSIGNMENTS_PER_SECOND: u64 = 2000;
 /// A new leader has to look at every task that is unproven or held, which for 400,000 takes over a second. Work resumes after this many.
 pub const TAKEOVER_TASKS_PER_STEP: usize = 25_000;
-/// Pages of inventories that may wait to be read: two holders for each of 3 million outputs, in 300 MB.
-pub const TAKEOVER_UNREAD_PAGES_MAX: usize = 6000;
-/// How often in a row a worker is believed when it claims, in an inventory, to hold one output (`state::absence`).
-pub const CLAIMS_MAX: u8 = 3;
 /// The most ended jobs that a runner is told to forget in reply to one inventory. A hostile worker can invent 200,000
 /// of them. An honest one hears of the rest after its next inventory.
 pub const FORGETTINGS_MAX: usize = 64;
@@ -390,8 +348,7 @@ const _: () = {
     // At a margin of one, a copy that gains nothing would be worth making.
     assert!(SPECULATION_MARGIN > 1.0);
     // What 2% of the workers spoil must fit in the budget, and what they say within what is not believed.
-    assert!(SPECULATION_BUDGET_ONE_IN < 50 && UNBELIEVED_ONE_IN < 50);
-    assert!(SPECULATION_BUDGET_MIN >= ATTEMPTS_PER_CORE);
+    assert!(HOSTILE_ONE_IN < 50);
     // A window must hold two reports from each reader, or a holder would seem to deliver in bursts.
     assert!(RATE_WINDOW_HEARTBEATS >= 4);
     assert!(CANDIDATES_MAX <= SCANNED_MAX);

@@ -23,8 +23,8 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 use self::arrivals::Seen;
 use crate::{
     params::{
-        LEFT_OUT_PATIENCES, LEFT_OUT_PER_STEP_MIN, PATIENCE_DOUBLINGS_MAX, PATIENCE_HOME_RATE, PATIENCE_MIN,
-        PATIENCE_SLOW_MAX, PATIENCE_SLOW_RATE, UNBELIEVED_ONE_IN, WATCH_PERIOD,
+        HOSTILE_ONE_IN, LEFT_OUT_PER_STEP_MIN, OVERDUE_MIN, PATIENCE_DOUBLINGS_MAX, PATIENCE_HOME_RATE,
+        PATIENCE_SLOW_MAX, PATIENCE_SLOW_RATE, PROBATION_FACTOR, WATCH_PERIOD,
     },
     policy::{needs, retry},
     rescue::Rescue,
@@ -42,7 +42,7 @@ fn patience(state: &State, job: &Job) -> Duration {
     let input_s = (split_bytes / PATIENCE_SLOW_RATE)
         .min(PATIENCE_SLOW_MAX.as_secs())
         .max(split_bytes / PATIENCE_HOME_RATE);
-    (PATIENCE_MIN + Duration::from_secs(input_s + fuel_s)) * (1 << soft.watch.doublings)
+    (OVERDUE_MIN + Duration::from_secs(input_s + fuel_s)) * (1 << soft.watch.doublings)
 }
 
 /// Whether such an attempt would take its job further than it has been. A task has only a few of these in each pass, unless somebody is
@@ -105,7 +105,7 @@ fn look(state: &mut State, job: &Job, elapsed: Duration) -> Vec<Rescue> {
     if watch.alarm.is_some() {
         let starved = seen.starved.iter().copied().filter(|id| watch.helpers.contains(id));
         let starved: Vec<_> = starved.map(Rescue::EndHelper).collect();
-        due.extend(holders_to_leave_out(state, job, seen, patience * LEFT_OUT_PATIENCES));
+        due.extend(holders_to_leave_out(state, job, seen, patience * PROBATION_FACTOR));
         due.extend(starved);
     } else if watch.holds_readers && !is_anything_queued(state, job) {
         hold_readers(state, job, false);
@@ -154,7 +154,7 @@ fn hold_readers(state: &mut State, job: &Job, holds: bool) {
 /// The accounts that keep these reads waiting. The notary may be the one at fault, so that begins with a few, and doubles with each step.
 fn holders_to_leave_out(state: &mut State, job: &Job, seen: Seen, span: Duration) -> Vec<Rescue> {
     let mappers = job.pipeline.stage(job.pipeline.input_stage()).tasks as usize;
-    let few = state.fleet.eligible_accounts().len().min(mappers) / UNBELIEVED_ONE_IN as usize;
+    let few = state.fleet.eligible_accounts().len().min(mappers) / HOSTILE_ONE_IN as usize;
     let mut due = Vec::new();
     for account in seen.withholders {
         let is_new = !state.jobs[&job.id].watch.is_left_out(account, state.now);

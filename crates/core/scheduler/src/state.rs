@@ -59,7 +59,7 @@ pub(crate) use self::{
     submitters::Submitters,
     takeover::Takeover,
     task_room::TaskRoom,
-    waits::Waits,
+    waits::{WHOLE_WAIT, Waits},
 };
 pub use self::{admission::WaitReason, waits::Awaited};
 use crate::{

@@ -6,7 +6,7 @@ use assay_liveness::LEASE;
 
 use crate::{
     forecast::{LastReads, Resource, ResourceNeeds},
-    params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
+    params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, SPECULATION_MARGIN},
     policy::{
         estimate, pace,
         redo::{notaries, outputs},
@@ -17,8 +17,6 @@ use crate::{
 
 /// The share of an output that is taken to be for the next stage, until one has shown it.
 const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
-/// No line is taken to be slower than a typical one by more than this. The outputs of one that is get made again elsewhere.
-const LINE_SLOWER_BY_MAX: f64 = 2.0;
 
 impl ResourceNeeds {
     /// Measures a running job.
@@ -250,7 +248,7 @@ impl StageProgress<'_> {
 /// How long the worker that is furthest behind needs to send what it holds of this job.
 fn slowest_line_s(state: &State, job: &Job) -> f64 {
     let (soft, rate_min) =
-        (state.throughput.job(job.id), state.throughput.fleet().typical_rate / LINE_SLOWER_BY_MAX);
+        (state.throughput.job(job.id), state.throughput.fleet().typical_rate / SPECULATION_MARGIN);
     let seconds = soft.backlogs.iter().filter_map(|(&worker, backlog)| {
         Some(backlog.unsent_bytes / state.fleet.get(worker)?.uplink.rate().max(rate_min))
     });
@@ -271,7 +269,7 @@ fn last_reads(state: &State, job: &Job, sealed_bytes: f64) -> Option<LastReads> 
     let left_s: Vec<_> = seals.filter_map(|it| notaries::seal_left_s(state, job, it)).collect();
     let is_guess = job.counts(reducers).committed == 0 && !state.jobs[&job.id].has_user_kernels;
     let are_all_begun = left_s.len() >= (tasks - job.counts(reducers).proven) as usize;
-    let longest_s = left_s.into_iter().fold(0.0, f64::max).min(LINE_SLOWER_BY_MAX * read_s);
+    let longest_s = left_s.into_iter().fold(0.0, f64::max).min(SPECULATION_MARGIN * read_s);
     let workers = state.fleet.iter().len().max(1) as f64;
     let awaited = f64::from(state.stage(job.id, reducers).running).clamp(1.0, workers);
     let silence = outputs::patience(state, job, reducers) - outputs::unnoticed_time(state);

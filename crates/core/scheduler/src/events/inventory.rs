@@ -9,7 +9,7 @@ use assay_protocol::{AttemptKind, Build, FetchCapability, Grant, Holding, Invent
 use rand::{Rng, RngExt};
 
 use crate::{
-    params::{FORGETTINGS_MAX, TAKEOVER_TASKS_PER_STEP, TAKEOVER_UNREAD_PAGES_MAX},
+    params::{ACTIVE_TASKS_MAX, FORGETTINGS_MAX, TAKEOVER_TASKS_PER_STEP},
     policy::{claims, estimate, passes, redo::outputs, retry},
     state::{AttemptState, State},
     step::{attempts, early, prefetch, splits},
@@ -77,7 +77,9 @@ pub(super) fn take(
 
 /// Takes in a further page of an inventory. A new leader may be sent thousands at once, and reads them as it has time.
 pub(super) fn take_page(state: &mut State, ledger: &Ledger, runner: NodeId, page: Vec<Holding>) {
-    if state.is_expecting_runners() && state.takeover.unread_pages.len() < TAKEOVER_UNREAD_PAGES_MAX {
+    // Two holders for each output of all active jobs take about 300 MB.
+    let pages_max = 2 * ACTIVE_TASKS_MAX as usize / Inventory::PAGE;
+    if state.is_expecting_runners() && state.takeover.unread_pages.len() < pages_max {
         state.takeover.unread_pages.push_back((runner, page));
     } else {
         take_holdings(state, ledger, runner, page);

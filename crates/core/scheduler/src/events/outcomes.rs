@@ -8,7 +8,7 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use super::laps;
 use crate::{
     Outage, ProposalId, backstop,
-    params::{SAMPLES_TRUSTED, STALE_ANSWERS_FORGIVEN},
+    params::{CLAIMS_MAX, SAMPLES_TRUSTED},
     policy::{claims, estimate, redo, retry, verdicts},
     standstill,
     state::{AttemptState, Excuse, SlotPool, State},
@@ -78,7 +78,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         Some(_) if pool == SlotPool::Notary && was_overtaken => {}
         // A reducer reads every mapper, so each liar that is found overtakes it. That costs the liar an account.
         Some(_) if is_mapper_replaced => {}
-        Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
+        Some(_) if *stale_answers < CLAIMS_MAX => {
             *stale_answers += 1;
             if !was_overtaken {
                 state.fleet.penalize(runner, state.now, state.now - started);

@@ -10,7 +10,7 @@ use assay_ledger::{Job, Ledger, RoomWait};
 
 use super::{estimate, eviction, standing, turns};
 use crate::{
-    params::{SMALL_JOBS_DISK_ONE_IN, TINY_JOB_BYTES_MAX, TINY_JOB_FUEL_MAX},
+    params::{HARMLESS_BYTES, MINOR_DISK_ONE_IN, TINY_JOB_FUEL_MAX},
     state::{Admission, JobClass, Lane, SlotPool, State, WaitReason},
 };
 
@@ -111,7 +111,7 @@ fn by_disks(state: &State, job: &Job, free_bytes: u64) -> (Admission, u64) {
 fn share_bytes_max(state: &State, job: &Job) -> u64 {
     let able = state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64;
     let bytes = state.disks.total_bytes / state.disks.workers.max(able).max(1) * able;
-    bytes - bytes / SMALL_JOBS_DISK_ONE_IN
+    bytes - bytes / MINOR_DISK_ONE_IN
 }
 
 fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
@@ -121,7 +121,7 @@ fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
     !job.is_open()
         && !is_in_doubt
         && estimate::fuel_s(job) <= TINY_JOB_FUEL_MAX.as_secs()
-        && need_bytes <= TINY_JOB_BYTES_MAX.min(state.disks.total_bytes / SMALL_JOBS_DISK_ONE_IN)
+        && need_bytes <= HARMLESS_BYTES.min(state.disks.total_bytes / MINOR_DISK_ONE_IN)
 }
 
 /// Whether earlier jobs have had to clear every disk of the pool.

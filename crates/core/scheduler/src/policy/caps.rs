@@ -13,7 +13,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::estimate;
 use crate::{
-    params::{GROWTH_BELIEVED, OUTSIZED_BYTES_MIN, PASSED_OVER_ASSIGNED, SAMPLES_TRUSTED},
+    params::{CREDIBLE_SIZE_FACTOR, GROWTH_BELIEVED, HARMLESS_BYTES, SAMPLES_TRUSTED},
     state::{Caps, SlotPool, State},
 };
 
@@ -22,9 +22,8 @@ pub(crate) fn of(state: &State, job: &Job, account: AccountId, assigned: &[(Task
     let own = state.fleet.of_account(account).filter(|it| !it.is_over_limit).count().max(1) as u64;
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64;
     // This covers what it reads for attempts that its inventory has yet to tell of.
-    let margin = (job.unpacked_bytes() / workers.max(own) * own)
-        .saturating_mul(GROWTH_BELIEVED)
-        .max(OUTSIZED_BYTES_MIN);
+    let margin =
+        (job.unpacked_bytes() / workers.max(own) * own).saturating_mul(GROWTH_BELIEVED).max(HARMLESS_BYTES);
     let needed = assigned_bytes(state, job, assigned)
         .saturating_add(estimate::attached_bytes(job).saturating_mul(own));
 
@@ -33,7 +32,7 @@ pub(crate) fn of(state: &State, job: &Job, account: AccountId, assigned: &[(Task
     let believed = sum(held.iter().map(|&task| believed_bytes(state, job, task)));
     let is_believed = believed == sum(held.iter().map(|&task| claimed_bytes(job, task)));
     Caps {
-        read_bytes: needed.saturating_mul(PASSED_OVER_ASSIGNED).saturating_add(margin),
+        read_bytes: needed.saturating_mul(CREDIBLE_SIZE_FACTOR).saturating_add(margin),
         sent_bytes: if is_believed { u64::MAX } else { believed.saturating_add(margin) },
     }
 }
@@ -101,7 +100,7 @@ fn most_runs(readers: &[(TaskId, u64)]) -> u64 {
 fn believed_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     let is_vouched_for = job.task(id).signers.len() > 1 || job.task(id).proven || job.is_confirmed(id);
     let most = usual_bytes(state, job, id.stage).filter(|_| !is_vouched_for).map_or(u64::MAX, |usual| {
-        usual.saturating_mul(GROWTH_BELIEVED * estimate::size_factor(state, job, id)).max(OUTSIZED_BYTES_MIN)
+        usual.saturating_mul(GROWTH_BELIEVED * estimate::size_factor(state, job, id)).max(HARMLESS_BYTES)
     });
     claimed_bytes(job, id).min(most)
 }

@@ -11,9 +11,9 @@ use assay_protocol::AttemptKind;
 use super::seals;
 use crate::{
     params::{
-        ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
-        ESTIMATE_MAX, FEW_SOURCES_MIN, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED,
-        GUESS_DOUBLINGS_MAX, GUESS_MAX, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED, UNBELIEVED_ONE_IN,
+        COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, ESTIMATE_MAX,
+        FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, GUESS_MAX, HOSTILE_ONE_IN, OUTPUT_BYTES_BELIEVED,
+        SAMPLES_TRUSTED, few_of,
     },
     state::{AttemptCost, RunnerState, SlotPool, State},
     throughput::{JobTraffic, StageTraffic},
@@ -220,14 +220,14 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     // rivals. A race that ends shows that the guess was long enough, so a staller cannot run the doublings up.
     let soft = state.stage(job.id, stage);
     let is_guess = soft.run_time.accounts()
-        < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
+        < (state.fleet.eligible_accounts().len() / HOSTILE_ONE_IN as usize).clamp(1, SAMPLES_TRUSTED);
     // A stage's only task has no median to be held to.
     let lone = job.pipeline.producer_stage(stage).filter(|&it| job.expected_tasks(it) == 1);
     let credible =
         lone.map(|it| credible_bytes(state, job, TaskId::new(it, 0)) / u64::from(job.expected_tasks(stage)));
     let fetch_s = input_bytes(state, job, stage).min(credible.unwrap_or(u64::MAX)) as f64 / rate;
     let least_s = fetch_s + FRESH_ATTEMPT_MIN.as_secs_f64();
-    let doublings = if is_guess { soft.late.min(GUESS_DOUBLINGS_MAX) } else { 0 };
+    let doublings = if is_guess { soft.late } else { 0 };
     let guess_s = (least_s * f64::from(doublings).exp2()).min(GUESS_MAX.as_secs_f64());
     guess_s.max(least_s).max(fetch_s + run_time.unwrap_or_default().as_secs_f64())
 }
@@ -275,7 +275,7 @@ pub(crate) fn are_readers_the_cause(state: &State, job: &Job, id: TaskId) -> boo
     let Some(reducers) = job.pipeline.shuffled_to(id.stage) else { return false };
     let demand = &state.stage(job.id, id.stage).demand;
     let (output, mappers) = (demand.of(id.index), job.pipeline.stage(id.stage).tasks);
-    let few = u64::from(FEW_SOURCES_MIN.max(mappers / UNBELIEVED_ONE_IN));
+    let few = u64::from(few_of(mappers));
     if state.throughput.stage(job.id, id.stage).rate.is_some_and(|rate| rate >= fresh_uplink(state)) {
         return output.believed(true) <= output.credible() && demand.lacked_by_credible_reader() > few;
     }

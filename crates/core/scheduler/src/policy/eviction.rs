@@ -15,7 +15,7 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind};
 
 use super::{estimate, needs, passes, retry, standing};
 use crate::{
-    params::{DISK_RESERVE_ONE_IN, UNBELIEVED_ONE_IN, WORKER_FAILURES_MAX},
+    params::{HOSTILE_ONE_IN, SPARE_DISK_ONE_IN, WORKER_FAILURES_MAX},
     state::{Admission, AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -91,7 +91,7 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
     let queued = queue.filter(|it| it.task.stage == mappers);
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
     // A few disks have room for one mapper after another, or only seem to.
-    let few = workers.len().div_ceil(UNBELIEVED_ONE_IN as usize);
+    let few = workers.len().div_ceil(HOSTILE_ONE_IN as usize);
     // Rivals may have taken the room that was made, from a mapper that has no attempt at all.
     if stage.making.saturating_sub(stage.late) as usize > few
         || stage.summary.all_available
@@ -128,7 +128,7 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.
 pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
-    !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
+    !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / SPARE_DISK_ONE_IN
 }
 
 /// Whether a copy of an output can go without delaying its job: a holder that is no worse has it too, or nobody is due to read it.

@@ -3,7 +3,7 @@
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
-use crate::params::{OUTSIZED_BYTES_MIN, OUTSIZED_SHARES};
+use crate::params::{CREDIBLE_SIZE_FACTOR, GROWTH_BELIEVED, HARMLESS_BYTES};
 
 /// Whether the task's readers may be told of its output.
 pub(crate) fn may_be_announced(job: &Job, id: TaskId) -> bool {
@@ -29,11 +29,13 @@ pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
     is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
 }
 
-/// Whether an output that awaits a seal is far larger than its task's share of the job's input.
+/// Whether an output that awaits a seal is far larger than its task's share of the job's input: 64 times, where a k-mer table
+/// of 30x reads is about 3 times. That is the largest credible output of a stage that grows as much as is believed.
 pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
-    let limit = OUTSIZED_BYTES_MIN.max(
-        (job.unpacked_bytes() / u64::from(job.expected_tasks(id.stage))).saturating_mul(OUTSIZED_SHARES),
+    let limit = HARMLESS_BYTES.max(
+        (job.unpacked_bytes() / u64::from(job.expected_tasks(id.stage)))
+            .saturating_mul(GROWTH_BELIEVED * CREDIBLE_SIZE_FACTOR),
     );
     matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal | ProofMethod::JointSeal)
         && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)

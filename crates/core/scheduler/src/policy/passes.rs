@@ -16,7 +16,7 @@ use assay_protocol::{AttemptKind, PieceRange, PlanId};
 use super::{estimate, standing};
 use crate::{
     params::{
-        AMPLE_ROOM_FACTOR, DISK_OVER_MEDIAN_MAX, PASS_FILL, PASS_IN_THE_WAY_ONE_IN, PASSES_SLOWDOWN_MAX,
+        CLAIMED_OVER_KNOWN_MAX, GROWTH_BELIEVED, MINOR_DISK_ONE_IN, PASS_FILL, PASSES_SLOWDOWN_MAX,
         PLANNED_AMONG_MIN, SAMPLES_TRUSTED,
     },
     state::{AttemptState, RunnerState, SlotPool, State},
@@ -134,7 +134,8 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
     // Auditors are drawn whatever their disks hold, and an audit that finds no room goes to a notary.
     let is_audited = matches!(job.pipeline.stage(reducers).proof_method, ProofMethod::FullAudit(_));
     let readers_bytes = reducer_bytes * if is_audited { 2 } else { 1 };
-    let credible_bytes = state.fleet.census().disks().median_bytes.saturating_mul(DISK_OVER_MEDIAN_MAX);
+    let credible_bytes =
+        state.fleet.census().disks().median_bytes.saturating_mul(CLAIMED_OVER_KNOWN_MAX.into());
     let room = |worker: &RunnerState| {
         let disk_bytes = worker.disk_bytes.min(credible_bytes).saturating_sub(estimate::attached_bytes(job));
         let fitting = [readers_bytes, reducer_bytes].into_iter().find(|&bytes| bytes < disk_bytes);
@@ -147,7 +148,8 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
     for (largest_output, bytes) in workers.filter(|it| it.can_run(&job.pipeline)).filter_map(room) {
         disks.push((largest_output, bytes));
         total += bytes;
-        if disks.len() >= PLANNED_AMONG_MIN && total >= AMPLE_ROOM_FACTOR * shuffle_bytes {
+        // With that much room a shuffle needs no passes, however far off its estimate is.
+        if disks.len() >= PLANNED_AMONG_MIN && total >= GROWTH_BELIEVED as f64 * shuffle_bytes {
             break;
         }
     }
@@ -217,7 +219,7 @@ pub(crate) fn halved_for(
     };
     let mappers = divisible_stages(job).max_by_key(|&mappers| bytes_of(mappers))?;
     let reducers = state.stage(job.id, mappers).pass.reducers.among(reducer_count(job, mappers));
-    let is_in_the_way = bytes_of(mappers) > disk_bytes / PASS_IN_THE_WAY_ONE_IN;
+    let is_in_the_way = bytes_of(mappers) > disk_bytes / MINOR_DISK_ONE_IN;
     let half = reducers.len().div_ceil(2);
     // After the notaries there is nobody else to turn to.
     let is_worth_it = runner.is_notary()

@@ -20,10 +20,7 @@ use assay_ledger::Upload;
 use assay_protocol::is_shared_attachment;
 
 use crate::{
-    params::{
-        PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCH_DISK_ONE_IN, PREFETCHES_PER_NOTARY,
-        PREFETCHES_PER_WORKER,
-    },
+    params::{OVERDUE_MIN, PREFETCH_AFTER, PREFETCHES_PER_NOTARY, PREFETCHES_PER_WORKER, SPARE_DISK_ONE_IN},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -50,10 +47,10 @@ pub(crate) fn total_bytes(names: &[PieceRef]) -> u64 {
     names.iter().fold(0, |sum, name| name.bytes.saturating_add(sum))
 }
 
-/// How many more prefetches may start in the whole grid. One that has been under way for [`PREFETCH_ACTIVE_FOR`] no
+/// How many more prefetches may start in the whole grid. One that has been under way for [`OVERDUE_MIN`] no
 /// longer counts, so workers that stall cannot block the rest.
 pub(crate) fn room(state: &State) -> usize {
-    let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + PREFETCH_ACTIVE_FOR);
+    let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + OVERDUE_MIN);
     let notaries = state.fleet.notaries().filter(|runner| runner.serves(SlotPool::Notary)).count();
     (PREFETCHES_PER_NOTARY * notaries).saturating_sub(active.count())
 }
@@ -88,7 +85,7 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker
         && !state.fleet.is_blamed(worker.id())
         && worker.is_connectable()
         && worker.attempts.is_empty()
-        && bytes <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
+        && bytes <= worker.free_disk_bytes() / SPARE_DISK_ONE_IN
         && leases.clone().count() < PREFETCHES_PER_WORKER
         && leases.all(|(id, it)| !state.prefetches.is_under_way(id) && it.job != job)
 }

@@ -30,7 +30,7 @@ use std::time::Duration;
 use assay_ledger::Job;
 
 use crate::{
-    params::{SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
+    params::{SPECULATION_MARGIN, few_of},
     state::State,
 };
 
@@ -44,7 +44,7 @@ fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s
 /// the stage's budget for speculation is spent, so a stage that has been redone a lot is redone ever more
 /// reluctantly.
 fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
-    let budget = SPECULATION_BUDGET_MIN.max(job.expected_tasks(stage) / SPECULATION_BUDGET_ONE_IN);
+    let budget = few_of(job.expected_tasks(stage));
     1.0 + f64::from(state.stage(job.id, stage).budget_spent) / f64::from(budget)
 }
 

@@ -14,8 +14,8 @@ use super::estimate;
 use crate::{
     Outage,
     params::{
-        OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, SMALL_JOBS_DISK_ONE_IN, SPECULATION_MARGIN,
-        UNBELIEVED_ONE_IN,
+        HARMLESS_BYTES, HOSTILE_ONE_IN, MINOR_DISK_ONE_IN, RETRY_DELAY_MAX, RETRY_DELAY_MIN,
+        SPECULATION_MARGIN,
     },
     state::{AttemptState, JobState, ReadProgress, RunnerState, SlotPool, State},
 };
@@ -76,7 +76,7 @@ pub(crate) fn may_be_padded(
     kind: AttemptKind,
     failure: FailureKind,
 ) -> bool {
-    let credible = OUTSIZED_BYTES_MIN.max(estimate::credible_bytes(state, job, task));
+    let credible = HARMLESS_BYTES.max(estimate::credible_bytes(state, job, task));
     matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory)
         && !kind.runs_kernel()
         && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
@@ -133,7 +133,7 @@ pub(crate) fn ungranted_bytes(job: &Job, task: TaskId, kind: AttemptKind) -> Opt
 /// Whether other jobs have so much of an attempt's disk that its want of room says nothing of its own size.
 pub(crate) fn are_others_in_the_way(state: &State, attempt: &AttemptState) -> bool {
     state.fleet.get(attempt.runner).is_some_and(|runner| {
-        runner.bytes_of(|job| job != attempt.job) > runner.disk_bytes / SMALL_JOBS_DISK_ONE_IN
+        runner.bytes_of(|job| job != attempt.job) > runner.disk_bytes / MINOR_DISK_ONE_IN
     })
 }
 
@@ -153,9 +153,14 @@ pub(crate) fn reads_unproven_input(job: &Job, task: TaskId) -> bool {
     }
 }
 
+/// For how long a sign of an outage counts, and how far back it excuses delays. All who meet an outage try again within that time.
+pub(crate) fn outage_window() -> Duration {
+    2 * RETRY_DELAY_MAX
+}
+
 /// Whether the notaries are gone, or have lately said that they cannot work. A late worker is then not at fault.
 pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
-    let is_fresh = |outage: &Outage| state.date().abs_diff(outage.latest) <= 2 * RETRY_DELAY_MAX.as_secs();
+    let is_fresh = |outage: &Outage| state.date().abs_diff(outage.latest) <= outage_window().as_secs();
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
         && !does_retry_await_holders(state, job)
@@ -175,7 +180,7 @@ fn does_retry_await_holders(state: &State, job: JobId) -> bool {
 /// notaries may not know that they are, so it is enough that more accounts have lately said so than could be lying.
 pub(crate) fn is_outage_believed(state: &State, job: JobId) -> bool {
     let claims = state.jobs[&job].outage_claims.values();
-    let recent = claims.filter(|&&at| state.now <= at + 2 * RETRY_DELAY_MAX).count();
+    let recent = claims.filter(|&&at| state.now <= at + outage_window()).count();
     are_notaries_out(state, job)
-        || recent > (state.fleet.eligible_accounts().len() / UNBELIEVED_ONE_IN as usize).max(1)
+        || recent > (state.fleet.eligible_accounts().len() / HOSTILE_ONE_IN as usize).max(1)
 }

@@ -15,7 +15,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::{estimate, eviction, pace, passes, reach, shuffle};
 use crate::{
-    params::{MAPPERS_AT_ONCE, PLANNED_AMONG_MIN, QUOTA_SLACK, TIMING_TIMEOUT},
+    params::{BUSY_ATTEMPTS_PER_CORE, PLANNED_AMONG_MIN, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
 };
 
@@ -46,7 +46,7 @@ pub(crate) fn has_quota(
         1
     } else if job.feeds_a_shuffle(stage) {
         // Mappers that shared a downlink would all finish late, and leave the uplink idle until then.
-        MAPPERS_AT_ONCE
+        BUSY_ATTEMPTS_PER_CORE as usize
     } else {
         usize::MAX
     };

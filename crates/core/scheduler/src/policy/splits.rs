@@ -15,7 +15,7 @@ use assay_protocol::SPLIT_COPIES_SINCE;
 use super::{estimate, shuffle, standing};
 use crate::{
     params::{
-        PREFETCH_DISK_ONE_IN, QUOTA_SLACK, SPECULATION_MARGIN, SPLIT_HOLDERS, SPLIT_TRANSFERS_ONE_IN,
+        QUOTA_SLACK, SPARE_DISK_ONE_IN, SPECULATION_MARGIN, SPLIT_HOLDERS, SPLIT_TRANSFERS_ONE_IN,
         SPLITS_PER_WORKER,
     },
     state::{RunnerState, SlotPool, State},
@@ -109,8 +109,7 @@ pub(crate) fn may_take(state: &State, job: &Job, id: TaskId, worker: &RunnerStat
         && !worker.is_on_probation
         && worker.uplink.rate() * SPECULATION_MARGIN >= fleet.typical_rate
         && !standing::is_closed_to(state, job.id, worker)
-        && held_bytes(state, worker.id()) + bytes(state, job)
-            <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
+        && held_bytes(state, worker.id()) + bytes(state, job) <= worker.free_disk_bytes() / SPARE_DISK_ONE_IN
         && holders(state, job, id).all(|holder| holder.account != worker.account)
         && is_within_share(state, job, worker, share_of_account(state, job))
 }

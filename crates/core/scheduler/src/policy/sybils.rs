@@ -10,13 +10,13 @@ use assay_commitment::NodeId;
 use assay_ledger::Ledger;
 
 use crate::{
-    params::{CORES_MAX, PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
+    params::{CLAIMED_OVER_KNOWN_MAX, CORES_MAX, PROVEN_TASKS_PER_WORKER},
     state::{RunnerState, State},
 };
 
 /// The workers of the `reviewed` ones' accounts whose `is_over_limit` should change, each with its new value.
 pub(crate) fn changes(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, bool)> {
-    let usual = state.fleet.median_account_size().unwrap_or(0) * WORKERS_OVER_MEDIAN;
+    let usual = state.fleet.median_account_size().unwrap_or(0) * CLAIMED_OVER_KNOWN_MAX as usize;
     let accounts = state.fleet.those(reviewed).filter_map(|worker| worker.account);
     let mut changes = Vec::new();
     for account in accounts.filter(|&it| state.fleet.is_crowded(it, usual)).collect::<BTreeSet<_>>() {
@@ -39,7 +39,7 @@ pub(crate) fn changes(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId
 /// The `reviewed` workers whose `cores_max` should change, each with its new value. Cores are a worker's own word, and they buy slots
 /// and widen the plans of new jobs.
 pub(crate) fn core_limits(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, u32)> {
-    let usual = state.fleet.median_account_cores().unwrap_or(1) * WORKERS_OVER_MEDIAN as u32;
+    let usual = state.fleet.median_account_cores().unwrap_or(1) * CLAIMED_OVER_KNOWN_MAX;
     let change = |worker: &RunnerState| {
         let account = worker.account?;
         let earned = || {

@@ -12,8 +12,8 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::estimate;
 use crate::{
     params::{
-        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, JOINT_ATTEMPTS_MAX,
-        OVERCOMMIT_FOR_REPAIR, TINY_ATTEMPTS_MAX, TINY_SOURCES_MAX,
+        BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, JOINT_ATTEMPTS_MAX, OVERCOMMIT_FOR_REPAIR,
+        TINY_ATTEMPTS_MAX, TINY_SOURCES_MAX,
     },
     state::{RunnerState, SlotPool, State, is_ordered_read},
 };
@@ -68,7 +68,8 @@ fn is_run_in_batches(state: &State, job: &Job, stage: u8) -> bool {
 }
 
 fn are_many_and_tiny(state: &State, job: &Job, stage: u8, bytes_each: u64) -> bool {
-    let many = BATCH_FROM_TASKS.max(BATCH_FROM_TASKS_PER_ACCOUNT * state.fleet.eligible_accounts().len());
+    let many = (TINY_ATTEMPTS_MAX as usize)
+        .max(BATCH_FROM_TASKS_PER_ACCOUNT * state.fleet.eligible_accounts().len());
     bytes_each < 2 * DIAL_BYTES && job.pipeline.stage(stage).tasks as usize >= many
 }
 

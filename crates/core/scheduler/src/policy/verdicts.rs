@@ -14,7 +14,7 @@ use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
 use super::{estimate, needs::TaskNeeds, outflow, passes, seals};
 use crate::{
-    params::SMALL_JOBS_DISK_ONE_IN,
+    params::MINOR_DISK_ONE_IN,
     state::{AttemptState, SlotPool, State},
 };
 
@@ -53,7 +53,7 @@ pub(crate) fn is_room_indispensable(state: &State, job: &Job, attempt: &AttemptS
     let is_alone = state.fleet.get(runner).is_some_and(|notary| {
         let beside = notary.used_bytes().saturating_sub(cost.disk);
         beside.saturating_add(estimate::input_bytes(state, job, task.stage))
-            <= notary.disk_bytes / SMALL_JOBS_DISK_ONE_IN
+            <= notary.disk_bytes / MINOR_DISK_ONE_IN
     });
     is_alone && (job.pipeline.must_store(task.stage) || seals::is_read(job, task.stage))
 }

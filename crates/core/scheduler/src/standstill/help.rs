@@ -7,7 +7,7 @@ use assay_protocol::AttemptKind;
 
 use super::step_mut;
 use crate::{
-    params::{HEAD_START, HELPERS_MIN, HELPERS_PER_NOTARY, RESCUES_ONE_IN, SCANNED_MAX, WATCH_PERIOD},
+    params::{HEAD_START, HELPERS_MIN, HELPERS_PER_NOTARY, HOSTILE_ONE_IN, SCANNED_MAX, WATCH_PERIOD},
     policy::needs::{self, Readiness, TaskNeeds},
     rescue::{Guard, Rescue},
     state::{Alarm, AttemptState, Awaited, RunnerState, SlotPool, State, Step},
@@ -29,7 +29,7 @@ pub(crate) fn list_tasks(state: &mut State, job: &Job) {
 pub(crate) fn next(state: &mut State, job: &Job) -> Option<Rescue> {
     state.jobs[&job.id].watch.alarm.as_ref()?;
     // Their reads must take little of the uplinks, in case those are only slow.
-    let of_fleet = HELPERS_MIN.max(state.fleet.eligible_accounts().len() / RESCUES_ONE_IN as usize);
+    let of_fleet = HELPERS_MIN.max(state.fleet.eligible_accounts().len() / HOSTILE_ONE_IN as usize);
     let most = of_fleet.min(HELPERS_PER_NOTARY * state.fleet.ranked(job.id, SlotPool::Notary).len());
     while state.jobs[&job.id].watch.helpers.len() < most
         && let Some((task, kind)) = step_mut(state, job).to_help.pop()

@@ -5,13 +5,12 @@
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Ledger, NotedWait, RescueStep, UnixTime};
 
-use crate::state::{Alarm, State, Step};
+use crate::state::{Alarm, State, Step, WHOLE_WAIT};
 
 /// The stage of such a note. Its index is the date on which the job last moved.
 const WHOLE_JOB: u8 = u8::MAX;
 /// The first three steps. All later ones are noted as the third.
 const STEPS: [RescueStep; 3] = [RescueStep::Notary, RescueStep::LackedInputs, RescueStep::AllInputs];
-const ONE_PATIENCE: f64 = 1e9;
 
 /// A job that has stopped moving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +45,7 @@ pub(crate) fn notes(state: &State) -> impl Iterator<Item = NotedWait> {
         task: TaskId::new(WHOLE_JOB, watch.moved_on.try_into().unwrap_or(u32::MAX)),
         is_for_answer: false,
         is_lacked: watch.holds_readers,
-        left: ((1.0 - watch.spent) * ONE_PATIENCE) as u32,
+        left: ((1.0 - watch.spent) * WHOLE_WAIT as f64) as u32,
         rescue: watch.alarm.as_ref().map(|alarm| {
             (STEPS[STEPS.len().min(alarm.step.number as usize) - 1], watch.helpers.iter().copied().collect())
         }),
@@ -57,7 +56,7 @@ pub(crate) fn notes(state: &State) -> impl Iterator<Item = NotedWait> {
 pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
     for noted in noted(ledger) {
         let Some(watch) = state.jobs.get_mut(&noted.job).map(|job| &mut job.watch) else { continue };
-        watch.spent = 1.0 - f64::from(noted.left) / ONE_PATIENCE;
+        watch.spent = 1.0 - f64::from(noted.left) / WHOLE_WAIT as f64;
         (watch.moved_on, watch.holds_readers) = (noted.task.index.into(), noted.is_lacked);
         if let Some((step, helpers)) = &noted.rescue {
             watch.alarm = Some(Alarm {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use assay_protocol::Missing;
 
-use crate::params::{FEW_SOURCES_MIN, UNBELIEVED_ONE_IN};
+use crate::params::{HOSTILE_ONE_IN, few_of};
 
 /// A reader's weight when it reads the whole of an output.
 const FULL_WEIGHT: u64 = 1 << 20;
@@ -66,7 +66,7 @@ impl OutputDemand {
     pub fn believed(self, is_announced: bool) -> f64 {
         // The quorum counts readers and not bytes. Otherwise a holder could keep back the last bytes of every piece,
         // and stay below it.
-        let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(UNBELIEVED_ONE_IN));
+        let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(HOSTILE_ONE_IN));
         let by_quorum = if is_announced && self.readers > 1 && beyond_quorum > 0 {
             (self.awaited / self.waiting).max(1) * beyond_quorum
         } else {
@@ -288,9 +288,7 @@ impl ReadProgress {
     fn is_credible_now(&self) -> bool {
         match self.credibility {
             Credibility::Never => false,
-            Credibility::IfItLacksFew => {
-                self.missing.count() <= FEW_SOURCES_MIN.max(self.sources / UNBELIEVED_ONE_IN)
-            }
+            Credibility::IfItLacksFew => self.missing.count() <= few_of(self.sources),
             Credibility::Always | Credibility::Trusted => true,
         }
     }

@@ -26,7 +26,7 @@ use super::{
     quantiles::Quantiles,
     ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
-use crate::params::{IDLE_REVIEWED_PER_TICK, SPARE_RANKINGS_MAX, WORKERS_OVER_MEDIAN};
+use crate::params::{CLAIMED_OVER_KNOWN_MAX, IDLE_REVIEWED_PER_TICK, SPARE_RANKINGS_MAX};
 use crate::throughput::{FleetUplinks, UplinkEstimate};
 
 /// Each tick looks up every busy runner several times, and in a tree that was most of its work. The order differs from run to run,
@@ -255,7 +255,7 @@ impl FleetState {
             });
             (runner.rank_in_account, runner.turn) = (account.workers.len(), account.turn);
             // The next tick says whether the account may have so many.
-            runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
+            runner.is_over_limit = runner.rank_in_account >= CLAIMED_OVER_KNOWN_MAX as usize;
             account.over_limit += u32::from(runner.is_over_limit);
             runner.is_on_probation = account.blames.is_on_probation();
             account.workers.insert(runner.id());

@@ -15,7 +15,7 @@ use super::{
     skew::Skew,
 };
 use crate::{
-    Outage, forecast::Forecaster, meter::RecentMedian, params::SPECULATION_BUDGET_MIN, stopwatch::Stopwatch,
+    Outage, forecast::Forecaster, meter::RecentMedian, params::ATTEMPTS_PER_CORE, stopwatch::Stopwatch,
 };
 
 /// One running job.
@@ -268,7 +268,7 @@ impl StageState {
     /// Counts work that is redone because of this account. One account spends no more of the budget for speculation than its
     /// share of the tasks, or a worker could take many tasks and make each one's rival wait longer than the last.
     pub fn count_speculation(&mut self, account: Option<AccountId>, accounts: usize) {
-        let share = SPECULATION_BUDGET_MIN.max((self.tasks.len() / accounts.max(1)) as u32);
+        let share = ATTEMPTS_PER_CORE.max((self.tasks.len() / accounts.max(1)) as u32);
         let own = account.map(|account| self.speculated_for.entry(account).or_default());
         if own.as_ref().is_none_or(|own| **own < share) {
             self.budget_spent += 1;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_dataflow::TaskId;
 use assay_protocol::{AttemptKind, Passed};
 
-use crate::params::PASSING_STOP;
+use crate::params::MEASUREMENT_LIFETIME;
 
 /// One account's figures, for [`caps`](crate::policy::caps).
 #[derive(Default)]
@@ -29,7 +29,7 @@ pub(crate) struct Caps {
 impl Passing {
     /// Adds a notary's count. An account that has been stopped for long enough starts afresh.
     pub fn charge(&mut self, passed: Passed, now: Duration) {
-        if self.over_cap_since.take_if(|since| now >= *since + PASSING_STOP).is_some() {
+        if self.over_cap_since.take_if(|since| now >= *since + MEASUREMENT_LIFETIME).is_some() {
             (self.read_bytes, self.sent_bytes) = (0, 0);
         }
         self.read_bytes = self.read_bytes.saturating_add(passed.other_bytes);

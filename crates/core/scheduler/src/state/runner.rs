@@ -13,8 +13,8 @@ use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
 
 use super::attempt::AttemptCost;
 use crate::params::{
-    ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE,
-    NOTARY_LINK_ASSUMED, WORKERS_OVER_MEDIAN,
+    ATTEMPTS_PER_CORE, CALL_ROUNDS, CLAIMED_OVER_KNOWN_MAX, CORES_MAX, NOTARY_ATTEMPTS_MIN,
+    NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED,
 };
 use crate::throughput::UplinkEstimate;
 
@@ -137,7 +137,7 @@ impl RunnerState {
             build,
             account,
             cores: 0,
-            cores_max: if account.is_some() { WORKERS_OVER_MEDIAN as u32 } else { CORES_MAX },
+            cores_max: if account.is_some() { CLAIMED_OVER_KNOWN_MAX } else { CORES_MAX },
             disk_bytes: 0,
             offer: Capacity::default(),
             link_limit: None,

@@ -27,7 +27,8 @@ pub(crate) struct Waits {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StageTime(u64);
 
-const ONE_ALLOWANCE: u64 = 1_000_000_000;
+/// One allowance, or one patience, in the units of a [`NotedWait`].
+pub(crate) const WHOLE_WAIT: u64 = 1_000_000_000;
 
 /// What a job waits for from one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +63,7 @@ pub(crate) struct Overdue {
 impl Waits {
     /// Moves the stage's clock on by this share of an allowance.
     pub fn advance(&mut self, allowances: f64) {
-        self.clock.0 += (allowances * ONE_ALLOWANCE as f64) as u64;
+        self.clock.0 += (allowances * WHOLE_WAIT as f64) as u64;
     }
 
     pub fn has_passed(&self, deadline: StageTime) -> bool {
@@ -71,7 +72,7 @@ impl Waits {
 
     /// The deadline of something that begins now.
     pub fn next_deadline(&self) -> StageTime {
-        StageTime(self.clock.0 + ONE_ALLOWANCE)
+        StageTime(self.clock.0 + WHOLE_WAIT)
     }
 
     pub fn awaited(&self, index: u32) -> Option<Awaited> {

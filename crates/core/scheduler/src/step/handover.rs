@@ -10,7 +10,7 @@ use assay_ledger::{Command, HandoverNote, Ledger};
 use crate::{
     ProposalId, backstop,
     params::{
-        NOTE_PERIOD_MAX, NOTE_PERIOD_MIN, NOTE_PERIOD_PER_ACCOUNT, NOTED_WAITS_MAX, UNNOTED_ACCOUNTS_ONE_IN,
+        NOTE_PERIOD_MIN, NOTE_PERIOD_PER_ACCOUNT, NOTED_WAITS_MAX, OVERDUE_MIN, UNNOTED_ACCOUNTS_ONE_IN,
     },
     standstill,
     state::State,
@@ -40,7 +40,7 @@ pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
 /// One note has the waits of both guards, and the rescues that are under way.
 fn note_waits(state: &mut State, ledger: &Ledger) {
     // However short its term turns out to be, a leader has noted most of it.
-    state.note_waits_at = state.now + (state.now / 4).clamp(NOTE_PERIOD_MIN, NOTE_PERIOD_MAX);
+    state.note_waits_at = state.now + (state.now / 4).clamp(NOTE_PERIOD_MIN, OVERDUE_MIN);
     let mut waits = backstop::notes(state);
     waits.sort_by_key(|wait| (wait.rescue.is_none(), wait.left));
     waits.truncate(NOTED_WAITS_MAX);

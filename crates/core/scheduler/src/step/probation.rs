@@ -9,7 +9,8 @@ use assay_ledger::Job;
 use assay_protocol::AttemptId;
 
 use crate::{
-    params::{BLAMED_IN_OUTAGE_MIN, EXCUSED_BEFORE_OUTAGE, FEW_SOURCES_MIN, UNBELIEVED_ONE_IN},
+    params::{BLAMED_IN_OUTAGE_MIN, few_of},
+    policy::retry,
     state::{AttemptState, Blame, Excuse, RunnerState, State},
 };
 
@@ -24,7 +25,7 @@ pub(super) fn tick(state: &mut State) {
 /// Whether a notary is silent, or none takes work, or more accounts have lately been blamed than could be at fault. Servers
 /// that are overloaded may show no other sign than the last.
 fn is_outage(state: &mut State) -> bool {
-    let blamed = state.fleet.count_blamed_since(state.now.saturating_sub(EXCUSED_BEFORE_OUTAGE));
+    let blamed = state.fleet.count_blamed_since(state.now.saturating_sub(retry::outage_window()));
     let notaries = || state.fleet.notaries();
     notaries().any(|notary| notary.suspect_since.is_some())
         || !notaries().any(RunnerState::takes_work)
@@ -44,7 +45,7 @@ pub(crate) fn excuse_outage_claims(state: &mut State) {
 }
 
 fn is_recent(blame: &Blame, now: Duration) -> bool {
-    now <= blame.at + EXCUSED_BEFORE_OUTAGE
+    now <= blame.at + retry::outage_window()
 }
 
 /// An output's holders have been found too slow, so those who waited for it were not.
@@ -75,8 +76,7 @@ pub(super) fn blame_lateness(state: &mut State, job: &Job, id: AttemptId, delay:
 /// The outputs that an attempt lacks, if they are few. A staller that says it lacks many would be excused by any slow holder.
 fn few_lacked(job: &Job, attempt: &AttemptState) -> Vec<TaskId> {
     let Some(reading) = &attempt.reading else { return Vec::new() };
-    let few =
-        FEW_SOURCES_MIN.max(job.pipeline.producers(attempt.task).count() as u32 / UNBELIEVED_ONE_IN) as usize;
+    let few = few_of(job.pipeline.producers(attempt.task).count() as u32) as usize;
     let lacked: Vec<_> =
         reading.lacking().map(|index| TaskId::new(reading.stage, index)).take(few + 1).collect();
     if lacked.len() <= few { lacked } else { Vec::new() }

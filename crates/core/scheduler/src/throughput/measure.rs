@@ -17,8 +17,8 @@ use assay_protocol::AttemptKind;
 use super::{FleetUplinks, JobTraffic, UplinkEstimate, UplinkSharing};
 use crate::{
     params::{
-        MEASUREMENT_LIFETIME, MINOR_HOLDER_FACTOR, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX,
-        TIMED_RATE_SMOOTHING, TIMING_TOLERANCE, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
+        CLAIMED_OVER_KNOWN_MAX, MEASUREMENT_LIFETIME, MINOR_HOLDER_FACTOR, RATE_SMOOTHING, SAMPLES_TRUSTED,
+        SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED,
     },
     policy::{estimate, outsized, pace},
     state::{RunnerState, SlotPool, State},
@@ -209,7 +209,8 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
             let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);
             uplink.is_seen_by_readers = true;
             // Readers may be its friends, or may have got the bytes elsewhere.
-            let most = uplink.timed_rate().map_or(f64::INFINITY, |timed| timed * TIMING_TOLERANCE);
+            let most =
+                uplink.timed_rate().map_or(f64::INFINITY, |timed| timed * f64::from(CLAIMED_OVER_KNOWN_MAX));
             let weight = if uplink.timed_rate().is_some() { TIMED_RATE_SMOOTHING } else { RATE_SMOOTHING };
             let sampled = sample.bytes_per_second.min(most);
             uplink.record = Some((record + weight * (sampled - record), state.now));
@@ -240,7 +241,7 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
     let working: Vec<_> = state.fleet.those(reviewed).filter(|it| it.serves(SlotPool::Narrow)).collect();
     let (working, at_rest) = (|| working.iter().copied(), census.serving() - working.len());
     // A few workers of the assumed rate stand beside the measured, so that the first to be measured do not set the norm.
-    let assumed = (census.unmeasured as usize).clamp(1, UPLINKS_ASSUMED_MAX);
+    let assumed = (census.unmeasured as usize).clamp(1, SAMPLES_TRUSTED - 1);
     let quantile = |share| census.measured_rates.quantile_with(share, UPLINK_ASSUMED, assumed);
     // A restoration that reads from other workers does not count, since it may be waiting for the very copy that needs an idle worker.
     let is_copying = |worker: &RunnerState| {
@@ -255,7 +256,7 @@ fn summarize_uplinks(state: &State, reviewed: &BTreeSet<NodeId>) -> FleetUplinks
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
     let typical_rate = quantile(1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
     // Readers may get less than a timing shows, if their own lines are the limit. Then a copy would get no more.
-    let seen_rate = census.seen_rates.quantile_with(1.0 / 2.0, typical_rate, UPLINKS_ASSUMED_MAX);
+    let seen_rate = census.seen_rates.quantile_with(1.0 / 2.0, typical_rate, SAMPLES_TRUSTED - 1);
     let (fresh_rate, total_rate) = (seen_rate.clamp(TYPICAL_UPLINK_MIN, typical_rate), census.total_rate());
     let mut loads: Vec<_> = working().map(load_s).collect();
     let middle = (census.serving() / 2).checked_sub(at_rest);

@@ -12,7 +12,7 @@ use assay_protocol::{ToRunner, UPLINK_TIMING_BYTES_MAX};
 use super::Timing;
 use crate::{
     ProposalId,
-    params::{TIMED_OVER_LINK, TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
+    params::{CREDIBLE_SIZE_FACTOR, GROWTH_ASSUMED, OUTFLOW_OVER_LINK, TIMING_LINK_ONE_IN, TIMING_TIMEOUT},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -57,7 +57,7 @@ fn start_timings(state: &mut State, reviewed: &BTreeSet<NodeId>) {
 fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
     let uploads = ledger
         .uploads()
-        .map(|upload| (&upload.draft, upload.expected_bytes.saturating_mul(UPLOAD_OVER_EXPECTED)));
+        .map(|upload| (&upload.draft, upload.expected_bytes.saturating_mul(CREDIBLE_SIZE_FACTOR)));
     // Once the mappers are done, a scarce link is needed for the reducers' outputs.
     let is_mapping = |job: &Job| {
         (0..job.stages.len() as u8)
@@ -75,11 +75,12 @@ fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
     })
 }
 
-/// Whether the lines that have been timed could fill the notaries' links many times over. More timings would only take those from the job.
+/// Whether the lines that have been timed could send all that the mappers under way will write. More timings would only take the
+/// notaries' links from the job.
 fn are_enough_timed(state: &State) -> bool {
     let timed = &state.fleet.census().timed_rates;
     timed.len() as f64 * timed.median().unwrap_or(0.0)
-        > TIMED_OVER_LINK * state.throughput.fleet().notary_rate
+        > OUTFLOW_OVER_LINK * GROWTH_ASSUMED as f64 * state.throughput.fleet().notary_rate
 }
 
 /// Each notary, once for each further timing that it has room for. If they filled its link, they would measure that.

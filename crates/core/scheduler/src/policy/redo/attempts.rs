@@ -8,10 +8,7 @@ use assay_protocol::{AttemptId, AttemptKind};
 
 use super::{has_outlasted, is_worth_redoing, long_tasks};
 use crate::{
-    params::{
-        FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
-        WORKER_FAILURES_MAX,
-    },
+    params::{FRESH_ATTEMPT_MIN, HOSTILE_ONE_IN, IDLE_CORE_PRICE, SPECULATION_MARGIN, WORKER_FAILURES_MAX},
     policy::{audits, estimate, outsized, pace, shuffle},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
@@ -132,7 +129,7 @@ fn is_too_early_for_a_notary(state: &State, job: &Job, id: TaskId, waited: Durat
 fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
     let unfinished = tasks - job.counts(stage).current;
-    if job.is_open() || unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
+    if job.is_open() || unfinished > tasks / HOSTILE_ONE_IN || soft.queued > 0 {
         return 0.0;
     }
     let run_time = soft.run_time.get().unwrap_or_default();

@@ -9,7 +9,7 @@ use assay_ledger::{AuditPolicy, Job};
 use assay_protocol::AttemptId;
 
 use crate::{
-    params::{FRESH_ATTEMPT_MIN, LAG_TOLERATED},
+    params::{FRESH_ATTEMPT_MIN, SPECULATION_MARGIN},
     policy::{estimate, needs, shares, shuffle, splits},
     state::{AttemptState, SlotPool, State},
 };
@@ -71,7 +71,7 @@ pub(crate) fn relief_bytes(state: &State, job: &Job, id: TaskId) -> Option<f64> 
         state.stage(job.id, id.stage).given.len() as f64 / state.fleet.census().serving().max(1) as f64;
     let is_relief = 2.0 * bytes > holding.min(1.0) * estimate::input_bytes(state, job, id.stage) as f64
         && bytes / rate > state.rate_window().as_secs_f64()
-        && backlog_s > LAG_TOLERATED * fresh_s.max(evenly_s).max(input_s);
+        && backlog_s > SPECULATION_MARGIN * fresh_s.max(evenly_s).max(input_s);
     is_relief.then_some(bytes)
 }
 
@@ -84,7 +84,7 @@ pub(crate) fn is_misplaced(state: &State, job: &Job, attempt: &AttemptState) -> 
     let fleet = state.throughput.fleet();
     let tasks = f64::from(job.pipeline.stage(attempt.task.stage).tasks);
     let share = tasks * worker.uplink.rate().max(fleet.typical_rate) / fleet.usable_rate;
-    let kept = (LAG_TOLERATED * share.max(1.0)).ceil() as usize;
+    let kept = (SPECULATION_MARGIN * share.max(1.0)).ceil() as usize;
     let is_ahead =
         |id: &&AttemptId| (state.attempts[id].job, state.attempts[id].pool) == (job.id, SlotPool::Wide);
     let has_too_many = || {

@@ -12,7 +12,7 @@ use assay_ledger::Job;
 use assay_protocol::{AttemptId, AttemptKind};
 
 use crate::{
-    params::{SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
+    params::{HOSTILE_ONE_IN, SPECULATION_MARGIN},
     state::{AttemptState, State},
 };
 
@@ -47,7 +47,7 @@ pub(super) fn least_s(state: &State, job: &Job, attempt: &AttemptState) -> f64 {
 /// finishes, and its account then needs no turn. A healthy task's lasts as long as the task, for which the stage has to wait anyway.
 pub(super) fn awaits_its_turn(state: &State, job: &Job, attempt: &AttemptState, waited: Duration) -> bool {
     let (stage, soft) = (job.pipeline.stage(attempt.task.stage), state.stage(job.id, attempt.task.stage));
-    let races_max = (stage.runs() / u64::from(SPECULATION_BUDGET_ONE_IN)).max(1);
+    let races_max = (stage.runs() / u64::from(HOSTILE_ONE_IN)).max(1);
     attempt.kind != AttemptKind::Audit
         && waited.as_secs_f64() < fuel_s(job, attempt.task.stage)
         && u64::from(soft.late) >= races_max

@@ -9,7 +9,7 @@ use super::{has_outlasted, is_worth_redoing, waste_factor};
 use crate::{
     meter::RateSample,
     params::{
-        CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, LAG_TOLERATED, MINOR_HOLDER_FACTOR, UNBELIEVED_ONE_IN,
+        CLAIMS_MAX, DOWNLINK_WIDTH, EVIDENCE_SHARE, HOSTILE_ONE_IN, MINOR_HOLDER_FACTOR, SPECULATION_MARGIN,
     },
     policy::{estimate, needs, outsized, pace, seals, shuffle},
     state::{RunnerState, State},
@@ -40,7 +40,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let is_slow = |holder: &RunnerState| {
         let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
         // A joint seal asks only some holders at a time, so it may not have asked one that has little of what it lacks.
-        if backlog.owed_bytes * f64::from(UNBELIEVED_ONE_IN) < lacked_by_seal_bytes(state, job, id) {
+        if backlog.owed_bytes * f64::from(HOSTILE_ONE_IN) < lacked_by_seal_bytes(state, job, id) {
             return false;
         }
         let task = state.task(job.id, id);
@@ -50,7 +50,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         };
         // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
         // Shares are fitted for each job alone, so beside another job holders finish further apart.
-        let tolerated = LAG_TOLERATED * if state.jobs.len() > 1 { 2.0 } else { 1.0 };
+        let tolerated = SPECULATION_MARGIN * if state.jobs.len() > 1 { 2.0 } else { 1.0 };
         let delay_s = backlog.unsent_bytes / rate - tolerated * estimate::transfers_left_s(state, job);
         is_worth_redoing(state, job, redone.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };

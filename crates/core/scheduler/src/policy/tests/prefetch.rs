@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    params::{PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCHES_PER_NOTARY},
+    params::{OVERDUE_MIN, PREFETCH_AFTER, PREFETCHES_PER_NOTARY},
     policy::{prefetch, sources},
     state::PrefetchLease,
 };
@@ -44,7 +44,7 @@ fn prefetches_that_stall_do_not_use_up_the_room_for_others() {
     fixture.add_runner(NOTARY - 1, None);
     begin_prefetch(&mut fixture.state, 0, None);
     assert_eq!(prefetch::room(&fixture.state), 2 * PREFETCHES_PER_NOTARY - 1);
-    fixture.state.now = PREFETCH_ACTIVE_FOR;
+    fixture.state.now = OVERDUE_MIN;
     assert_eq!(prefetch::room(&fixture.state), 2 * PREFETCHES_PER_NOTARY);
 }
 
