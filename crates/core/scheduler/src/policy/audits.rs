@@ -239,14 +239,8 @@ fn awaits_a_source(state: &State, job: &Job, id: TaskId) -> bool {
             && holders.iter().all(|holder| holder.id != it.runner)
     };
     // One more may queue, if it would not turn to a notary meanwhile.
-    let turns = holders.len() + usize::from(is_patient(state, job, id));
+    let turns = holders.len() + usize::from(splits::are_auditors_patient(state, job, id));
     !holders.is_empty() && state.attempts_at(job.id, id).filter(is_fetching).count() >= turns
-}
-
-/// Whether a proof's auditors should wait for the workers' copies of a mapper's input. They queue there behind its reducers, and would otherwise
-/// all read it over a link that is scarce.
-pub(crate) fn is_patient(state: &State, job: &Job, id: TaskId) -> bool {
-    is_proof(job, id) && splits::local_workers(state, job, id).next().is_some()
 }
 
 /// Whether a seal will prove the output without waiting for its audits.

@@ -69,6 +69,12 @@ pub(crate) fn local_workers<'a>(
     holders(state, job, id).filter(move |it| has_copies && it.takes_work())
 }
 
+/// Whether a proof's auditors should wait for the workers' copies of a mapper's input. They queue there behind its reducers, and would otherwise
+/// all read it over a link that is scarce.
+pub(crate) fn are_auditors_patient(state: &State, job: &Job, id: TaskId) -> bool {
+    job.auditors_needed(id).is_some() && local_workers(state, job, id).next().is_some()
+}
+
 /// Whether a run of the task should need nothing of the notaries' link.
 pub(crate) fn is_in_the_fleet(state: &State, job: &Job, id: TaskId) -> bool {
     let has_output = |worker: &RunnerState| worker.holds(job.id, id);

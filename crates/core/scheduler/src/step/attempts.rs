@@ -12,7 +12,7 @@ use crate::{
     Effect, ProposalId,
     params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        audits, claims, inflow,
+        claims, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
         retry, seals, shares, sources, splits, verdicts,
@@ -135,7 +135,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
         is_patient: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task)
-            || kind == AttemptKind::Audit && audits::is_patient(state, job, task),
+            || kind == AttemptKind::Audit && splits::are_auditors_patient(state, job, task),
         granted_bytes: seals::outputs_read(job, task, kind)
             .map(|it| job.granted_bytes(it))
             .min()

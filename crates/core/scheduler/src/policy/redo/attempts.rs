@@ -9,7 +9,7 @@ use assay_protocol::{AttemptId, AttemptKind};
 use super::{has_outlasted, is_worth_redoing, long_tasks};
 use crate::{
     params::{FRESH_ATTEMPT_MIN, HOSTILE_ONE_IN, IDLE_CORE_PRICE, SPECULATION_MARGIN, WORKER_FAILURES_MAX},
-    policy::{audits, estimate, outsized, pace, shuffle},
+    policy::{estimate, outsized, pace, shuffle, splits},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -160,7 +160,7 @@ pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &Attemp
         return state.now;
     }
     let reads_the_store = job.pipeline.producer_stage(attempt.task.stage).is_none()
-        && !(attempt.reads_from_workers && audits::is_patient(state, job, attempt.task));
+        && !(attempt.reads_from_workers && splits::are_auditors_patient(state, job, attempt.task));
     let pause = if reads_the_store || is_overtaken(state, attempt) {
         Duration::ZERO
     } else {
