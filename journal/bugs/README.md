@@ -927,6 +927,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | | |
 |---|---|
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
+| [cut-loses-its-mark](cut-loses-its-mark.md) | A cut of the torture let one packet through |
 | [cut-witness-races](cut-witness-races.md) | The torture gave up on a cut that had held |
 | [eased-tests-of-reach-and-silence](eased-tests-of-reach-and-silence.md) | Tests of unreachable and silent workers proved less than they had |
 | [hedged-read-misses-rot](hedged-read-misses-rot.md) | A test of the store took every read for one of its own disk |

@@ -217,9 +217,13 @@ async fn nft(script: &str) -> Result<Vec<u8>> {
     output(Command::new("nft").args(["--json", script])).await
 }
 
-/// The statement that writes `tag` into this half of a connection's mark.
+/// The statements that write `tag` into this half of a connection's mark.
+///
+/// The kernel reads and writes the whole mark, and not atomically. If every packet wrote its half again, it could undo what
+/// another core had just written to the other half, and a packet would pass the cut.
 fn mark(half: u32, tag: Tag) -> String {
-    format!("ct mark set ct mark & {} | {}", !half, tag << half.trailing_zeros())
+    let value = tag << half.trailing_zeros();
+    format!("ct mark & {half} != {value} ct mark set ct mark & {} | {value}", !half)
 }
 
 /// The condition that this end of a connection is one of `these`, or with none of those, a node that is not of `others`.

@@ -5,11 +5,12 @@ mod skip;
 
 use std::{
     io::{Read, Write},
-    net::{TcpListener, TcpStream, UdpSocket},
+    iter,
+    net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket},
     os::fd::OwnedFd,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     thread,
     time::Duration,
@@ -180,4 +181,24 @@ async fn a_packet_that_is_on_its_way_as_a_cut_begins_is_not_taken_for_a_leak() {
     }
     is_over.store(true, Relaxed);
     assert!(leaks.is_empty(), "{leaks:?}");
+}
+
+/// The two halves of a connection's mark are written on different cores, and only once. So many connections are tried.
+#[tokio::test]
+async fn a_cut_holds_while_several_threads_send_a_connections_first_packets() {
+    const CONNECTIONS: u32 = 50_000;
+    const PACKETS_EACH: u32 = 8;
+    let Some(scene) = Scene::new().await else { return };
+    let cut = scene.network.cut(&[scene.rule(&[0], &[1])]).await.unwrap();
+    let (from, port) = (&scene.nodes[0].udp, scene.nodes[1].udp.local_addr().unwrap().port());
+    let sent = AtomicU32::new(0);
+    let send = || {
+        let connections = iter::repeat_with(|| sent.fetch_add(1, Relaxed) / PACKETS_EACH);
+        for connection in connections.take_while(|&connection| connection < CONNECTIONS) {
+            let on_loopback = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + connection);
+            from.send_to(b"!", (on_loopback, port)).unwrap();
+        }
+    };
+    thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(send)));
+    cut.heal().await.unwrap();
 }
