@@ -3,10 +3,13 @@
 
 mod common;
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use assay_dataflow::{Edge, Extra, JobId, ProofMethod, TaskId};
-use assay_protocol::Reach;
+use assay_protocol::{AttemptKind, Reach};
 use assay_sim::{
     Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, StageModel, Timing, profile::tidewater_job,
 };
@@ -52,8 +55,24 @@ fn every_promise_holds_in_passes() {
     common::for_each_seed(SEEDS / 10, |seed| {
         let seals = if seed % 2 == 0 { Seals::Joint } else { Seals::Separate };
         let leave = if seed % 5 == 0 { Sim::kill } else { Sim::power_off };
-        run_on(Disks::Small, seals, seed, seed % 7 == 0, seed % 3 == 0, leave)
+        run_on(Disks::Small, Link::Ample, seals, seed, seed % 7 == 0, seed % 3 == 0, leave)
     });
+}
+
+/// The same faults strike behind a link so scarce that workers keep copies of the input. Besides, notaries' lines slow down
+/// unannounced, and workers drop their copies, withhold them or send them slowly.
+#[test]
+fn every_promise_holds_with_slow_notaries_and_unreliable_copies() {
+    static SEEDS_WITH_COPIES: AtomicU64 = AtomicU64::new(0);
+    common::for_each_seed(SEEDS / 10, |seed| {
+        let seals = if seed % 2 == 0 { Seals::Joint } else { Seals::Separate };
+        let leave = if seed % 5 == 0 { Sim::power_off } else { Sim::kill };
+        let grid = run_on(Disks::Ample, Link::Scarce, seals, seed, seed % 7 == 0, seed % 3 == 0, leave);
+        let has_copies = grid.assigned().iter().any(|it| it.kind == AttemptKind::Prefetch);
+        SEEDS_WITH_COPIES.fetch_add(has_copies.into(), Relaxed);
+    });
+    let is_replay = ["ASSAY_SEED", "ASSAY_SEEDS"].iter().any(|name| std::env::var_os(name).is_some());
+    assert!(is_replay || SEEDS_WITH_COPIES.load(Relaxed) > SEEDS / 30, "{SEEDS_WITH_COPIES:?} had copies");
 }
 
 /// Users' pipelines, whose need of disk cannot be foreseen, and jobs that begin during their uploads, on disks that hold only
@@ -139,7 +158,7 @@ fn run_sealed(
     has_nats: bool,
     leave: fn(&mut Sim, NodeIndex, bool),
 ) -> Sim {
-    run_on(Disks::Ample, seals, seed, uploads_take_time, has_nats, leave)
+    run_on(Disks::Ample, Link::Ample, seals, seed, uploads_take_time, has_nats, leave)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -149,8 +168,39 @@ enum Disks {
     Small,
 }
 
+/// The notaries' link.
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Ample,
+    /// It takes a job's input about a minute, and brings faults of its own.
+    Scarce,
+}
+
+impl Link {
+    fn notary(self) -> MachineModel {
+        MachineModel::NOTARY.with_links_times(if self == Self::Scarce { 0.0005 } else { 1.0 })
+    }
+}
+
+/// Strikes with one of the faults that matter behind a scarce link, and lets some time pass.
+fn strike_link(grid: &mut Sim, rng: &mut StdRng, notaries: &[NodeIndex], holders: &[NodeIndex]) {
+    let holder = *holders.choose(rng).unwrap();
+    match rng.random_range(0..6) {
+        0 | 1 => {
+            let share = *[1.0, 0.3, 0.1, 0.02].choose(rng).unwrap();
+            grid.set_machine(*notaries.choose(rng).unwrap(), Link::Scarce.notary().with_links_times(share));
+        }
+        2 => grid.drop_inputs(holder),
+        3 => holders.iter().for_each(|&holder| grid.drop_inputs(holder)),
+        4 => grid.set_behaviour(holder, Behaviour::SendsInputSlowly(*[0.0, 2000.0].choose(rng).unwrap())),
+        _ => grid.kill(holder, true),
+    }
+    grid.run_for(Duration::from_millis(rng.random_range(0..15_000)));
+}
+
 fn run_on(
     disks: Disks,
+    link: Link,
     seals: Seals,
     seed: u64,
     uploads_take_time: bool,
@@ -174,10 +224,14 @@ fn run_on(
     };
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));
+    let notaries = [(); 3].map(|()| grid.add_notary(link.notary()));
     (0..rng.random_range(1..12)).for_each(|_| _ = grid.add_worker(machine(rng), Behaviour::Honest));
     let hostile = rng.random_range(0..7);
     (0..hostile).for_each(|_| _ = grid.add_worker(machine(rng), misbehaviour(rng)));
+    // These faults have a stream of their own, so that a seed draws the others as it does without them.
+    let link_rng = &mut StdRng::seed_from_u64(!seed);
+    let count = if link == Link::Scarce { link_rng.random_range(4..16) } else { 0 };
+    let holders = Vec::from_iter((0..count).map(|_| grid.add_worker(machine(link_rng), Behaviour::Honest)));
 
     let mut jobs = vec![submit(&mut grid, rng, disks, seals, hostile)];
     let (mut down, mut uploading) = (Vec::new(), Vec::new());
@@ -187,6 +241,9 @@ fn run_on(
     }
     for _ in 0..rng.random_range(0..25) {
         grid.run_for(Duration::from_millis(rng.random_range(0..2500)));
+        if link == Link::Scarce {
+            strike_link(&mut grid, link_rng, &notaries, &holders);
+        }
         uploading.retain_mut(|(job, saved)| go_on_uploading(&mut grid, *job, saved));
         let worker = grid.workers().choose(rng).copied().unwrap_or(notaries[0]);
         let victim = if rng.random_ratio(1, 5) { *notaries.choose(rng).unwrap() } else { worker };
@@ -208,8 +265,9 @@ fn run_on(
     }
 
     uploading.into_iter().for_each(|(job, _)| grid.acknowledge(job));
-    // The faults end, but the hostile workers stay.
+    // The faults end, but the hostile workers stay, and so do all slow lines but one.
     down.into_iter().for_each(|who| grid.restart(who));
+    grid.set_machine(notaries[0], link.notary());
     let last = if disks == Disks::Small { machine(rng) } else { MachineModel::HOME };
     grid.add_worker(last, Behaviour::Honest);
     grid.run_until(Duration::from_secs(4 * 3600), |grid| {
