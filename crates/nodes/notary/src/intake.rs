@@ -127,11 +127,15 @@ impl Notary {
         wants_contents: bool,
     ) -> Result<Signed<StorageAck>, Error> {
         let (contents, piece) = (self.tally_at_intake(job, draft, &part).await?, part.name());
-        if !wants_contents && contents.is_some_and(|it| it.unpacked_bytes > piece.bytes) {
+        let is_grouped = contents.is_some_and(|it| it.unpacked_bytes > piece.bytes);
+        if !wants_contents && is_grouped {
             return Err(Error::Invalid(format!("a compressed part must be sent with {WITH_CONTENTS}")));
         }
         self.save_input(job, draft, &part).await?;
         self.metrics.unpacked_bytes.inc_by(contents.map_or(piece.bytes, |it| it.unpacked_bytes));
+        if is_grouped {
+            tracing::debug!(%job, "saved a grouped part");
+        }
         if draft.program.attachments.iter().any(is_shared_attachment) {
             // Nobody listens while the notary has withdrawn.
             let _ = self.saved_parts.send(job);

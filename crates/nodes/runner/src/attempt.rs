@@ -160,6 +160,7 @@ impl Attempt {
             AttemptKind::Prefetch => {
                 self.keep_split().await?;
                 self.inputs().await?;
+                tracing::debug!(task = ?self.assignment.task, "copied a mapper's input");
                 Ok(Report::Prefetched(attempt))
             }
             _ => {

@@ -11,9 +11,9 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use assay_client::cli::UsageError;
-use assay_tidewater::lab::{Encoding, Shape, SyntheticReads};
+use assay_tidewater::lab::{Encoding, Shape, SyntheticReads, reads_of_busiest_bucket};
 
 /// Which reads. The same three values give the same reads on every machine.
 #[derive(Clone, Copy, clap::Args)]
@@ -43,6 +43,9 @@ pub struct Args {
     /// Write only the Ith of N even shares of the reads, counting from 0
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     share: WorkShare,
+    /// Write only what the busiest bucket would get at a k of 31, as FASTA. With 200G, a small grid meets a large bucket
+    #[arg(long, conflicts_with_all = ["share", "seed"])]
+    busiest_bucket: bool,
 }
 
 /// A number of bases, written as in `450M` or `1.5G`.
@@ -59,6 +62,11 @@ pub struct WorkShare {
 pub fn run(args: &Args) -> Result<()> {
     let is_distinct = args.out.iter().enumerate().all(|(at, out)| !args.out[..at].contains(out));
     ensure!(is_distinct, UsageError("--out names one file twice".into()));
+    if args.busiest_bucket {
+        let [file] = &args.out[..] else { bail!(UsageError("--busiest-bucket writes one file".into())) };
+        let reads = reads_of_busiest_bucket(args.recipe.shape, args.recipe.bases.0);
+        return fs::write(file, reads).with_context(|| format!("cannot write {}", file.display()));
+    }
     args.recipe.write(args.share, &args.out, args.fasta)
 }
 

@@ -115,6 +115,9 @@ impl Notary {
             attempt.store_output_if_room(member, pieces).await?;
         }
         self.metrics.restored_bytes.inc_by(restored_bytes);
+        if restored_bytes > 0 {
+            tracing::debug!(%job, ?task, "sealed a packed witness");
+        }
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
     }
