@@ -31,8 +31,14 @@ fn the_promises_hold_under_random_faults() {
     let mut violations = summary["violations"].as_array().unwrap().iter();
     assert!(violations.all(|violation| violation["promise"] == "refused-promptly"), "{summary:#}");
     assert!(summary["jobs"].as_u64() >= Some(4) && summary["faults"].as_u64() >= Some(4), "{summary:#}");
-    for figure in ["pipelines", "sabotage_refused"] {
-        assert!(summary[figure].as_u64() > Some(0), "{summary:#}");
+    for figure in ["/pipelines", "/sabotage_refused", "/study_looks/search"] {
+        assert!(summary.pointer(figure).and_then(Value::as_u64) > Some(0), "{figure} in {summary:#}");
+    }
+    // A client that is short of CPU sends its parts plain.
+    let has_rotted = |kind| summary["faults_by_kind"][kind].is_u64();
+    assert!(has_rotted("grouped parts rot") || has_rotted("plain parts rot"), "{summary:#}");
+    for line in ["saved a grouped part", "sealed a packed witness"] {
+        assert!(summary["logged"][line].as_u64() > Some(0), "{summary:#}");
     }
 }
 

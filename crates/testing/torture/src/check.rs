@@ -19,7 +19,7 @@ use crate::record::{RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {
-    /// No coordinator ever denies an acknowledged job, or its kept input.
+    /// No coordinator ever denies an acknowledged job, its kept input, or its study.
     NeverLost,
     /// Every job ends, and faults cost only time: none fails unless it was cancelled, its kernel traps, or it claimed too little room.
     Finishes,
@@ -27,6 +27,8 @@ pub enum Promise {
     OneJobPerKey,
     /// A finalized job has the reference's root, and files to match.
     RightResult,
+    /// Each version of a study has just the samples that it was given, with the reference's roots and counts.
+    RightStudy,
     /// A pipeline is audited as often as its terms demand, and its receipt states the risk that follows from them.
     TermsKept,
     /// A result can always be fetched, under the same receipt.
@@ -37,7 +39,7 @@ pub enum Promise {
     NeverBackward,
     /// A job whose cancellation was confirmed has failed.
     CancelHolds,
-    /// The result of a job whose deletion was confirmed cannot be fetched.
+    /// The result of a job whose deletion was confirmed cannot be fetched, nor can such a study be read.
     DeletionHolds,
     /// No command undoes one that was given after it.
     NoLateEffect,
@@ -202,7 +204,17 @@ fn on_its_own(entry: &RecordEntry, found: &mut Findings) {
                 format!("coordinator {via} answered another owner {code}"),
             );
         }
+        RecordedEvent::Study { study, look, due: Some(due), reply: Reply::Ok(got) } if got != due => {
+            found.add(Promise::RightStudy, at, study, format!("{look:?} gave {got:?}, not {due:?}"));
+        }
+        RecordedEvent::Study { study, look, due: Some(_), reply: Reply::Missing } => {
+            found.add(Promise::NeverLost, at, study, format!("{look:?} denies the study"));
+        }
+        RecordedEvent::Study { study, look, due: None, reply: Reply::Ok(_) } => {
+            found.add(Promise::DeletionHolds, at, study, format!("deleted, but {look:?} shows it"));
+        }
         RecordedEvent::Submit { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::Study { reply: Reply::Garbled(why), .. }
         | RecordedEvent::Status { reply: Reply::Garbled(why), .. }
         | RecordedEvent::Cancel { reply: Reply::Garbled(why), .. }
         | RecordedEvent::List { reply: Reply::Garbled(why), .. }

@@ -4,6 +4,7 @@
 
 mod datasets;
 mod slow_upload;
+mod studies;
 
 use std::{
     cell::{Cell, RefCell},
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     grid::{COMMAND_WAIT_MAX, GridClient, until},
     inputs::{self, Files, JobInput},
-    options::LoadOptions,
+    options::{LoadOptions, Stream},
     record::{Phase, RecordedEvent, Reply, Status},
 };
 
@@ -52,6 +53,12 @@ pub struct Clients<'a> {
     kept_reads: [JobInput; 2],
     /// Whether that client leaves its datasets in the store.
     pub keeps_datasets: bool,
+    /// And the client whose reads crowd one bucket.
+    buckets_rng: RefCell<StdRng>,
+    large_bucket: JobInput,
+    /// Reads that are enough to be grouped, and to be kept: as `kept_reads` are, but whatever `--bases` is.
+    grouped_reads: [JobInput; 2],
+    pub studies: studies::Studies,
     /// Each acknowledged job, oldest first.
     jobs: RefCell<Vec<AcknowledgedJob>>,
     /// How many of those no client is busy with any more.
@@ -76,13 +83,16 @@ impl<'a> Clients<'a> {
         let mut owners_rng = StdRng::seed_from_u64(!load.seed);
         let reads = inputs::reads(grid, load.bases, rng).await?;
         let pipelines = inputs::pipelines(grid, liars, &mut owners_rng).await?;
-        let mut slow_rng = StdRng::seed_from_u64(load.seed.rotate_left(32) ^ 1);
+        let mut slow_rng = load.stream(Stream::SlowUploads);
         let piped_reads = inputs::piped_reads(grid, &mut slow_rng).await?;
-        let mut datasets_rng = StdRng::seed_from_u64(load.seed.rotate_left(32) ^ 2);
+        let mut datasets_rng = load.stream(Stream::Datasets);
         let kept_reads = inputs::kept_reads(grid, load.bases, &mut datasets_rng).await?;
         let owners =
             timeout(grid.recovery_timeout, join_all(OWNERS.map(|name| grid.new_submitter(name)))).await;
         let owners = owners.context("the grid issues no tokens; is ours an admin's?")?;
+        let studies = studies::Studies::prepare(grid, load).await?;
+        let large_bucket = inputs::large_bucket(grid).await?;
+        let grouped_reads = inputs::grouped_reads(grid, load.seed).await?;
 
         let reply = grid.list(0).await;
         let older = reply.ok().with_context(|| format!("the grid is not ready: {reply:?}"))?;
@@ -99,6 +109,10 @@ impl<'a> Clients<'a> {
             datasets_rng: datasets_rng.into(),
             kept_reads,
             keeps_datasets: false,
+            buckets_rng: load.stream(Stream::LargeBuckets).into(),
+            large_bucket,
+            grouped_reads,
+            studies,
             jobs: RefCell::default(),
             jobs_left_behind: Cell::default(),
         })
@@ -122,7 +136,7 @@ impl<'a> Clients<'a> {
     }
 
     /// The same for each owner.
-    pub async fn run_pipelines(&self, end: Instant) {
+    async fn run_pipelines(&self, end: Instant) {
         let owner = async |token: &String| {
             let rng = &mut StdRng::from_rng(&mut *self.owners_rng.borrow_mut());
             while Instant::now() < end {
@@ -130,6 +144,30 @@ impl<'a> Clients<'a> {
             }
         };
         join_all(self.owners.iter().map(owner)).await;
+    }
+
+    /// The clients that each do one thing of their own.
+    pub async fn run_specialists(&self, ends: impl Iterator<Item = Instant> + Clone) {
+        async fn each(ends: impl Iterator<Item = Instant>, work: impl AsyncFn(Instant)) {
+            for end in ends {
+                work(end).await;
+            }
+        }
+        tokio::join!(
+            each(ends.clone(), async |end| self.run_pipelines(end).await),
+            each(ends.clone(), async |end| self.upload_slowly(end).await),
+            each(ends.clone(), async |end| self.reread_dataset(end).await),
+            each(ends.clone(), async |end| self.make_studies(end).await),
+            each(ends, async |end| self.count_large_buckets(end).await),
+        );
+    }
+
+    async fn count_large_buckets(&self, end: Instant) {
+        let rng = &mut StdRng::from_rng(&mut *self.buckets_rng.borrow_mut());
+        while Instant::now() < end {
+            let order = self.intend(self.grid.token(), std::slice::from_ref(&self.large_bucket), rng);
+            self.run_to_end(order, rng).await;
+        }
     }
 
     /// A k-mer job.
@@ -266,7 +304,7 @@ impl<'a> Clients<'a> {
         let jobs = self.jobs.borrow();
         jobs[..self.jobs_left_behind.get()]
             .iter()
-            .filter(|job| !job.keeps_input)
+            .filter(|job| !job.keeps_input && !self.is_in_a_study(&job.token))
             .map(|job| job.id.clone())
             .collect()
     }
@@ -335,6 +373,7 @@ impl<'a> Clients<'a> {
         let looks =
             stream::iter(jobs.into_iter().enumerate()).map(|job| timeout(grid.recovery_timeout, look(job)));
         looks.buffer_unordered(FINAL_CHECKS_AT_ONCE).all(async |look| look.is_ok()).await;
+        self.look_at_every_study().await;
         join_all(coordinators().map(async |via| tokio::join!(grid.list(via), grid.convictions(via)))).await;
     }
 }

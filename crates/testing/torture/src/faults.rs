@@ -5,11 +5,13 @@
 
 mod changes;
 mod coordinators;
+mod damaged_parts;
 mod firewalls;
 mod notaries;
 mod outages;
 mod room;
 mod scenarios;
+mod slow_notaries;
 mod workers;
 
 use std::{
@@ -50,6 +52,7 @@ pub struct Faults<'a> {
     pub refused: RefCell<Vec<JobOrder>>,
     backup_began: Cell<Time>,
     tight_disks: RefCell<Vec<room::TightDisk>>,
+    slow_notaries_rng: RefCell<StdRng>,
 }
 
 /// A fault of one node. The record names each by its variant, in lower case.
@@ -111,6 +114,7 @@ impl<'a> Faults<'a> {
         grid: &'a GridClient,
         nodes: Vec<Node>,
         network: Option<Network>,
+        slow_notaries_rng: StdRng,
     ) -> Result<Self> {
         let (workers, trusted): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| node.role == "worker");
         let (coordinators, notaries) = trusted.into_iter().partition(|node| node.role == "coordinator");
@@ -125,18 +129,22 @@ impl<'a> Faults<'a> {
             refused: RefCell::default(),
             backup_began: Cell::default(),
             tight_disks: RefCell::default(),
+            slow_notaries_rng: slow_notaries_rng.into(),
         })
     }
 
     /// Starts faults until `end`, and returns when all are healed: true, unless the grid failed to recover from one.
     pub async fn inject_until(&self, end: Instant, rng: &mut StdRng) -> Result<bool> {
         let mut fork = || StdRng::from_rng(rng);
+        // Their other faults lock the notaries for the whole period.
+        let lines = self.notaries.lock().await.lines();
         let (recovered, ..) = tokio::try_join!(
             self.fail_coordinators(end, fork()),
             self.fail_notaries(end, fork()),
             self.replace_fleets(end, fork()),
             self.recruit_liars(end, fork()),
             try_join_all([fork(), fork()].map(|rng| self.fail_workers(end, rng))),
+            self.slow_notaries(end, &lines),
         )?;
         Ok(recovered)
     }

@@ -1,5 +1,7 @@
 //! The grid as a client sees it. Every call is written to the record, whatever came of it.
 
+mod studies;
+
 use std::{
     cell::{OnceCell, RefCell},
     fs,

@@ -2,12 +2,14 @@
 
 mod pipeline;
 mod reads;
+mod samples;
 
 use std::rc::Rc;
 
 pub use self::{
     pipeline::{double_shuffles, pipelines},
-    reads::{KEEP_INPUT, kept_reads, piped_reads, reads},
+    reads::{GROUPED_BASES, KEEP_INPUT, grouped_reads, kept_reads, large_bucket, piped_reads, reads},
+    samples::{Sample, Samples},
 };
 use crate::record::Terms;
 
@@ -19,6 +21,13 @@ pub struct JobInput {
     pub files: Files,
     /// Only a pipeline with no seals has any.
     pub terms: Option<Terms>,
+}
+
+impl JobInput {
+    /// The file that a k-mer job reads.
+    pub fn file(&self) -> &str {
+        self.args.last().expect("it names a file")
+    }
 }
 
 /// The files that a fetched result is compared with, by name.

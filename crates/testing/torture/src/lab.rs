@@ -4,6 +4,7 @@
 //! that we learn of each exit and leave no process behind.
 
 use std::{
+    env,
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
@@ -29,6 +30,12 @@ use crate::{
 /// The room on a small disk before it is filled, and the file that fills it.
 const SPARE_BYTES: u64 = 64 << 20;
 const FILLER_FILE: &str = "ballast";
+
+/// What nodes log as they do the things that no client can see, and the modules that do so.
+const COUNTED_LINES: [&str; 3] =
+    ["saved a grouped part", "sealed a packed witness", "copied a mapper's input"];
+const LOG_FILTER: &str = "error,assay=info,rustls_platform_verifier=off,\
+    assay_notary::intake=debug,assay_notary::service::seal=debug,assay_runner::attempt=debug";
 
 /// `cluster.json`.
 #[derive(Deserialize)]
@@ -74,6 +81,16 @@ impl LabManifest {
         Ok(lab)
     }
 
+    /// How often each of the `COUNTED_LINES` stands in the logs of all nodes that the lab in `dir` has had.
+    pub fn count_lines(dir: &Path) -> Result<[(&'static str, usize); 3]> {
+        let mut counts = COUNTED_LINES.map(|line| (line, 0));
+        for log in fs::read_dir(dir.join("logs"))? {
+            let log = String::from_utf8_lossy(&fs::read(log?.path())?).into_owned();
+            counts.iter_mut().for_each(|(line, times)| *times += log.matches(*line).count());
+        }
+        Ok(counts)
+    }
+
     /// Starts nothing.
     pub fn read(dir: &Path) -> Result<Self> {
         Ok(serde_json::from_slice(&fs::read(dir.join("cluster.json"))?)?)
@@ -103,6 +120,7 @@ impl Node {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.argv[0]);
         command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.env("ASSAY_LOG", env::var_os("ASSAY_LOG").unwrap_or(LOG_FILTER.into()));
         if let Some(tag) = self.tag() {
             command.gid(tag);
         }

@@ -10,6 +10,8 @@
 //! A cut that missed its packets would let every test pass. So each has a witness, which finds the nodes' packets in
 //! another way, by the ports that their processes hold, and counts those that got through.
 
+mod throttle;
+
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeSet,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::{SeedableRng, rngs::StdRng};
+
 #[derive(clap::Args)]
 pub(crate) struct LoadOptions {
     /// How long faults and new jobs keep coming. Waiting for jobs to end comes on top
@@ -10,7 +12,7 @@ pub(crate) struct LoadOptions {
     /// Decides the jobs and the faults, though not their timing
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Each runs one k-mer job at a time. Two more, with tokens of their own, run pipelines
+    /// Each runs one k-mer job at a time. Two more, with tokens of their own, run pipelines, and one makes studies
     #[arg(long, default_value_t = 8)]
     pub clients: usize,
     /// The size of the largest job
@@ -56,6 +58,9 @@ pub(crate) struct ClusterOptions {
     /// Slow links make small jobs last, so that faults find them in every stage
     #[arg(long, default_value = "40/10")]
     link: String,
+    /// The link of all notaries together. With about 4, it is so scarce that workers keep copies of the input
+    #[arg(long, value_name = "MBIT")]
+    notary_link: Option<f64>,
     /// What each worker offers. With under a 50th of --bases, the largest jobs run in passes
     #[arg(long, value_name = "SIZE")]
     disk: Option<String>,
@@ -66,9 +71,25 @@ pub(crate) struct ClusterOptions {
     failures_max: u8,
 }
 
+/// The parts of a run that have a [stream](LoadOptions::stream) of their own.
+#[derive(Clone, Copy)]
+pub(crate) enum Stream {
+    SlowUploads = 1,
+    Datasets,
+    Studies,
+    LargeBuckets,
+    SlowNotaries,
+    DamagedParts,
+}
+
 impl LoadOptions {
     pub fn outage(&self) -> Duration {
         Duration::from_secs(self.outage.unwrap_or(self.seconds / 4))
+    }
+
+    /// Random numbers for one part of the run. A part that draws from a stream of its own changes no seed's other jobs and faults.
+    pub fn stream(&self, part: Stream) -> StdRng {
+        StdRng::seed_from_u64(self.seed.rotate_left(32) ^ part as u64)
     }
 
     pub fn recovery_timeout(&self) -> Duration {
@@ -84,8 +105,9 @@ impl ClusterOptions {
         let disk = self.disk.as_ref().map_or_else(String::new, |size| format!(" --disk {size}"));
         let sites = self.sites.map_or_else(String::new, |sites| format!(" --sites {sites}"));
         let relayed = self.relayed.map_or_else(String::new, |relayed| format!(" --relayed {relayed}"));
+        let scarce = self.notary_link.map_or_else(String::new, |mbit| format!(" --notary-link {mbit}"));
         format!(
-            "{nodes}{disk}{sites}{relayed} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}"
+            "{nodes}{disk}{sites}{relayed}{scarce} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}"
         )
     }
 }

@@ -68,6 +68,13 @@ pub enum RecordedEvent {
         job: String,
         reply: Reply<Fetched>,
     },
+    /// One look at a study whose jobs had all been seen to be finalized. Nothing is `due` once its deletion is confirmed.
+    Study {
+        study: String,
+        look: StudyLook,
+        due: Option<BySample>,
+        reply: Reply<BySample>,
+    },
     /// The HTTP status that a request with a made-up token got.
     #[serde(rename = "trespass")]
     BadToken {
@@ -126,7 +133,27 @@ pub enum RecordedEvent {
     Lied {
         worker: String,
     },
+    /// How often the nodes' logs say that they did something which clients cannot see. No rule reads it.
+    Logged {
+        what: String,
+        times: usize,
+    },
 }
+
+/// A way to read a study.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StudyLook {
+    /// Gives each sample's root, as the grid lists it.
+    Status,
+    /// Gives each sample's root, as `result verify` vouches for it in a fetched folder.
+    Fetch,
+    /// Gives each sample's proven counts of some k-mers.
+    Search,
+}
+
+/// What a [`StudyLook`] gives, by the samples' names.
+pub type BySample = BTreeMap<String, String>;
 
 /// What the documented formula makes of the flags that a pipeline is submitted with.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -151,6 +178,8 @@ pub enum Recovery {
     Erasure,
     /// With no more faults coming, every job ends.
     Drain,
+    /// A study can be listed, searched and fetched, or a dataset with a damaged copy be counted.
+    Reading,
     /// The operator's next step is accepted once the last is installed, and a harmful edit is refused.
     Change,
     /// No surplus copy is left, and the room that the ledger calls free is there on the disks.

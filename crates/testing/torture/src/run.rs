@@ -3,7 +3,7 @@
 //! Periods of faults alternate with quiet periods, in which every job must end. Without those a stuck job would go
 //! unnoticed, because the next failover or restart would get it moving again.
 
-use std::{cell::Cell, fs, path::Path, time::Duration};
+use std::{cell::Cell, fs, iter, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
@@ -16,11 +16,13 @@ use crate::{
     grid::{GridAccess, GridClient, until},
     lab::LabManifest,
     network::Network,
-    options::{ClusterOptions, LoadOptions},
-    record::{Recorder, Recovery},
+    options::{ClusterOptions, LoadOptions, Stream},
+    record::{RecordedEvent, Recorder, Recovery},
 };
 
 const FAULT_PERIOD: Duration = Duration::from_secs(30);
+/// Stored parts are damaged after the first period, and then after one in so many.
+const PERIODS_PER_DAMAGE: u32 = 5;
 /// While a change is under way, clients and faults are told to go on for this long at a time.
 const INTERVAL: Duration = Duration::from_secs(2);
 
@@ -53,7 +55,7 @@ pub async fn torture(
     if cluster.stalls {
         clients.add_double_shuffles(liars).await?;
     }
-    let faults = Faults::new(&clients, grid, nodes, network).await?;
+    let faults = Faults::new(&clients, grid, nodes, network, load.stream(Stream::SlowNotaries)).await?;
     tokio::select! {
         outcome = play_periods(dir, grid, &clients, &faults, cluster, load, rng) => outcome,
         Err(error) = faults.keep_growing_disks(), if cluster.full_stores => Err(error),
@@ -88,13 +90,16 @@ async fn play_periods(
     if cluster.scenarios {
         changes_owed = Scenario::ALL.len();
     }
+    let (mut periods, damage_rng) = (0, &mut load.stream(Stream::DamagedParts));
     while healthy && (!left.is_zero() || changes_owed > 0) && is_account_true().await? {
         if let Some(scenario) = scenarios.next().filter(|_| cluster.scenarios) {
             let mut scenario_rng = StdRng::from_rng(rng);
             clients.begin_round();
+            clients.studies.may_be_forgotten.set(scenario == Scenario::WholeRestore);
             let playing = faults.play(scenario, dir, &mut scenario_rng);
             healthy = under_load(grid, clients, faults, load, rng, playing).await?
                 && faults.conclude(scenario, dir).await?;
+            clients.studies.may_be_forgotten.set(false);
             changes_owed = changes_owed.saturating_sub(1);
             eprintln!("A scenario is done: {scenario:?}");
             if !healthy || left.is_zero() {
@@ -122,6 +127,12 @@ async fn play_periods(
         if let Some(firewalls) = firewalls {
             firewalls.heal().await?;
         }
+        if healthy && periods % PERIODS_PER_DAMAGE == 0 {
+            let mut rng = StdRng::from_rng(damage_rng);
+            let damaging = faults.damage_grouped_parts(&mut rng);
+            healthy = under_load(grid, clients, faults, load, damage_rng, damaging).await?;
+        }
+        periods += 1;
         faults.restart_crashed_nodes().await?;
         eprintln!("{} of {} s of faults are done", load.seconds - left.as_secs(), load.seconds);
     }
@@ -131,6 +142,9 @@ async fn play_periods(
     }
     faults.expect_repair().await;
     clients.final_check().await;
+    for (what, times) in LabManifest::count_lines(dir)? {
+        grid.record.note(RecordedEvent::Logged { what: what.into(), times });
+    }
     faults.note_schedulers_panics().await?;
     faults.restart_crashed_nodes().await
 }
@@ -175,12 +189,7 @@ async fn round(
     let (done, drained) = tokio::sync::oneshot::channel();
     let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(
-            work,
-            clients.run_pipelines(end),
-            clients.upload_slowly(end),
-            clients.reread_dataset(end)
-        );
+        tokio::join!(work, clients.run_specialists(iter::once(end)));
         done.send(())
     };
     tokio::select! {
@@ -199,30 +208,15 @@ async fn under_load(
     change: impl Future<Output = Result<bool>>,
 ) -> Result<bool> {
     let (is_over, (done, drained)) = (&Cell::new(false), tokio::sync::oneshot::channel());
-    let intervals = || std::iter::from_fn(|| (!is_over.get()).then(|| Instant::now() + INTERVAL));
+    let intervals = || iter::from_fn(|| (!is_over.get()).then(|| Instant::now() + INTERVAL));
     let client = async |mut rng: StdRng| {
         for end in intervals() {
             clients.work(end, StdRng::from_rng(&mut rng)).await;
         }
     };
-    let owners = async {
-        for end in intervals() {
-            clients.run_pipelines(end).await;
-        }
-    };
-    let slow_client = async {
-        for end in intervals() {
-            clients.upload_slowly(end).await;
-        }
-    };
-    let keeper = async {
-        for end in intervals() {
-            clients.reread_dataset(end).await;
-        }
-    };
     let work = join_all((0..load.clients).map(|_| client(StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(work, owners, slow_client, keeper);
+        tokio::join!(work, clients.run_specialists(intervals()));
         done.send(())
     };
     let worker_faults = async {

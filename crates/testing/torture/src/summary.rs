@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     check::{Violation, check},
-    record::{Phase, RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time},
+    record::{Phase, RecordEntry, RecordedEvent, Recovery, Reply, SECOND, StudyLook, Time},
 };
 
 #[derive(Default, Serialize)]
@@ -25,6 +25,11 @@ pub struct TortureSummary {
     convictions: usize,
     faults_by_kind: BTreeMap<String, usize>,
     recoveries: BTreeMap<Recovery, Times>,
+    /// The studies that were read, and those of them that were found gone after their deletion.
+    studies: usize,
+    studies_deleted: usize,
+    study_looks: BTreeMap<StudyLook, usize>,
+    logged: BTreeMap<String, usize>,
 }
 
 #[derive(Serialize)]
@@ -38,6 +43,7 @@ impl TortureSummary {
     pub fn of(record: &[RecordEntry]) -> Self {
         let mut summary = Self { violations: check(record), ..Self::default() };
         let (mut jobs, mut finalized) = (BTreeSet::new(), BTreeSet::new());
+        let (mut studies, mut deleted) = (BTreeSet::new(), BTreeSet::new());
         let mut waits = BTreeMap::<_, Vec<_>>::new();
         for entry in record {
             match &entry.event {
@@ -59,11 +65,22 @@ impl TortureSummary {
                 RecordedEvent::Intent { terms: Some(_), .. } => summary.pipelines += 1,
                 RecordedEvent::ForeignCancel { code: 403, .. } => summary.sabotage_refused += 1,
                 RecordedEvent::Lied { .. } => summary.lies += 1,
+                RecordedEvent::Study { study, look, reply: Reply::Ok(_), .. } => {
+                    studies.insert(study.split('@').next());
+                    *summary.study_looks.entry(*look).or_default() += 1;
+                }
+                RecordedEvent::Study { study, due: None, reply: Reply::Missing, .. } => {
+                    deleted.insert(study);
+                }
+                RecordedEvent::Logged { what, times } => {
+                    *summary.logged.entry(what.clone()).or_default() += times
+                }
                 _ => {}
             }
             summary.calls += usize::from(is_call(&entry.event));
         }
         (summary.jobs, summary.finalized) = (jobs.len(), finalized.len());
+        (summary.studies, summary.studies_deleted) = (studies.len(), deleted.len());
         summary.faults = summary.faults_by_kind.values().sum();
         summary.recoveries = waits.into_iter().map(|(what, waits)| (what, Times::of(waits))).collect();
         summary
@@ -92,6 +109,11 @@ impl fmt::Display for TortureSummary {
         )?;
         writeln!(out, "{} of the jobs were pipelines", self.pipelines)?;
         writeln!(out, "{} tries to cancel another owner's job were refused", self.sabotage_refused)?;
+        let Self { studies, studies_deleted, study_looks, .. } = self;
+        writeln!(out, "{studies} studies ({studies_deleted} deleted), with these looks: {study_looks:?}")?;
+        for (what, times) in &self.logged {
+            writeln!(out, "{times} times, a node {what}")?;
+        }
         writeln!(out, "{faults} faults")?;
         for (kind, count) in &self.faults_by_kind {
             writeln!(out, "{count:>7} {kind}")?;

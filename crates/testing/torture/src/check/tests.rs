@@ -321,3 +321,23 @@ fn the_pairs_that_are_skipped_hide_nothing() {
         assert_eq!(fell, naive);
     }
 }
+
+#[test]
+fn a_study_has_the_references_samples_until_it_is_deleted() {
+    let samples = json!({"marsh": "right", "dune": "also right"});
+    for look in ["status", "fetch", "search"] {
+        let with = |due: &Value, reply: Value| {
+            let event = json!({"event": "study", "study": "april", "look": look, "due": due, "reply": reply});
+            Record::faultless().with(54, 55, event)
+        };
+        with(&samples, json!({"ok": samples})).breaks(&[]);
+        with(&samples, json!({"error": "unreachable"})).breaks(&[]);
+        with(&samples, json!({"ok": {"marsh": "right", "dune": "wrong"}})).breaks(&[RightStudy]);
+        with(&samples, json!({"ok": {"marsh": "right"}})).breaks(&[RightStudy]);
+        with(&json!({"marsh": "right"}), json!({"ok": samples})).breaks(&[RightStudy]);
+        with(&samples, json!("missing")).breaks(&[NeverLost]);
+        with(&samples, json!({"garbled": "does not verify"})).breaks(&[WellFormed]);
+        with(&Value::Null, json!("missing")).breaks(&[]);
+        with(&Value::Null, json!({"ok": samples})).breaks(&[DeletionHolds]);
+    }
+}

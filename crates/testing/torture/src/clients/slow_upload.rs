@@ -15,8 +15,7 @@ impl Clients<'_> {
     /// Submits jobs through a pipe until `end`. Some tries are killed with the pipe still open, and some of those had other reads.
     pub async fn upload_slowly(&self, end: Instant) {
         let rng = &mut StdRng::from_rng(&mut *self.slow_rng.borrow_mut());
-        let text =
-            |input: &JobInput| fs::read(input.args.last().expect("it names a file")).expect("we wrote it");
+        let text = |input: &JobInput| fs::read(input.file()).expect("we wrote it");
         let ([reads, other], token) = (&self.piped_reads, self.grid.token());
         while Instant::now() < end {
             let mut order = self.intend(token, std::slice::from_ref(reads), rng);

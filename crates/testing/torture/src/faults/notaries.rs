@@ -15,10 +15,11 @@ use crate::{
     grid::{RETRY_PAUSE, until},
     lab::Node,
     record::{RecordedEvent, Recovery, Reply},
+    sockets::Tag,
 };
 
 /// The folder, within a notary's, of the objects that must not be lost.
-const STORE: &str = "store";
+pub(super) const STORE: &str = "store";
 
 pub(super) struct NotaryNodes {
     pub nodes: Vec<Node>,
@@ -33,6 +34,11 @@ pub(super) struct NotaryNodes {
 impl NotaryNodes {
     pub fn new(nodes: Vec<Node>) -> Self {
         Self { nodes, pending_repair: None, before_backup: BTreeSet::new(), forgotten: BTreeSet::new() }
+    }
+
+    /// Each one's name and tag, if the network can be cut.
+    pub fn lines(&self) -> Vec<(String, Tag)> {
+        self.nodes.iter().filter_map(|node| Some((node.name.clone(), node.tag()?))).collect()
     }
 
     /// The objects that any notary has.

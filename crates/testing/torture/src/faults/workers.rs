@@ -158,7 +158,7 @@ impl Faults<'_> {
 }
 
 /// Flips a bit of a file, cuts it short or deletes it. Its owner may have deleted it first.
-fn damage(path: &Path, rng: &mut StdRng) -> Option<()> {
+pub(super) fn damage(path: &Path, rng: &mut StdRng) -> Option<()> {
     let file = fs::File::options().read(true).write(true).open(path).ok()?;
     let length = file.metadata().ok().map(|file| file.len()).filter(|length| *length > 0)?;
     let (at, mut byte) = (rng.random_range(0..length), [0]);

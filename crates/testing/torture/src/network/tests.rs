@@ -13,7 +13,7 @@ use std::{
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use nix::{
@@ -201,4 +201,30 @@ async fn a_cut_holds_while_several_threads_send_a_connections_first_packets() {
     };
     thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(send)));
     cut.heal().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_line_holds_back_what_its_node_sends_and_receives_and_nothing_else() {
+    const KBIT: u32 = 2000;
+    const BYTES: usize = 250_000;
+    let Some(scene) = Scene::new().await else { return };
+    for (from, to, is_slow) in [(0, 1, true), (1, 0, true), (3, 0, true), (0, 3, true), (1, 2, false)] {
+        let Some(throttle) = scene.network.throttle(scene.nodes[0].tag, KBIT).await.unwrap() else {
+            return skip::skip("`tc`, and a kernel with HTB");
+        };
+        let (sender, receiver) = (&scene.nodes[from], &scene.nodes[to]);
+        let (mut near, mut far) =
+            sender.streams_with(receiver).zip(receiver.streams_with(sender)).next().unwrap();
+        // A node is known by what it has sent.
+        far.write_all(b"!").and_then(|()| near.read_exact(&mut [0])).unwrap();
+        let began = Instant::now();
+        thread::scope(|scope| {
+            scope.spawn(move || near.write_all(&vec![0; BYTES]).unwrap());
+            far.read_exact(&mut vec![0; BYTES]).unwrap();
+        });
+        let (took, carried) = (began.elapsed(), throttle.heal().await.unwrap());
+        // A second's worth, less the last packet, which is paid for after it has left.
+        assert!(!is_slow || took > Duration::from_millis(700), "from {from} to {to} in {took:?}");
+        assert_eq!(carried >= BYTES as u64, is_slow, "{carried} bytes from {from} to {to}");
+    }
 }
