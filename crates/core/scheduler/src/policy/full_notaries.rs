@@ -8,7 +8,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{eviction, reach};
+use super::{reach, standing};
 use crate::{
     params::RETRY_DELAY_MAX,
     state::{AttemptState, RunnerState, SlotPool, State},
@@ -33,7 +33,7 @@ pub(crate) fn is_passed_over(
 pub(crate) fn may_another_have_room(state: &State, job: &Job, failed: &AttemptState) -> bool {
     let full = &state.stage(job.id, failed.task.stage).full_notaries;
     let mut notaries = state.fleet.ranked(job.id, SlotPool::Notary).filter(|it| {
-        !eviction::is_closed_to(state, job.id, it) && !reach::is_passed_over(state, job, failed.task, it)
+        !standing::is_closed_to(state, job.id, it) && !reach::is_passed_over(state, job, failed.task, it)
     });
     failed.pool == SlotPool::Notary
         && notaries.any(|it| it.id() != failed.runner && !full.contains_key(&(it.id(), failed.kind)))
