@@ -171,6 +171,11 @@ impl RateLimiter {
         decode(&self.0.ceiling).into_iter().chain(decode(&self.0.line)).min()
     }
 
+    /// The limit, and what is [borrowed](crate::Lender) on top of it just now.
+    pub fn bytes_per_second_with_loan(&self) -> Option<u64> {
+        Some(self.bytes_per_second()?.saturating_add(self.0.borrowed.load(Relaxed)))
+    }
+
     /// The rate that the limiter aims at: the limit, less the headroom that a metered download keeps under its ceiling.
     pub fn target_bytes_per_second(&self) -> Option<u64> {
         self.under_ceiling().into_iter().chain(decode(&self.0.line)).min()
@@ -263,7 +268,7 @@ impl RateLimiter {
 
     /// The most bytes that one stream passes before the next waiting stream goes.
     pub fn quantum(&self) -> usize {
-        let rate = self.bytes_per_second().unwrap_or(u64::MAX).saturating_add(self.0.borrowed.load(Relaxed));
+        let rate = self.bytes_per_second_with_loan().unwrap_or(u64::MAX);
         let packets =
             (rate / QUANTA_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES).clamp(QUANTUM_PACKETS_MIN, QUANTUM_PACKETS);
         let bytes = (rate / QUANTA_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX);

@@ -9,8 +9,8 @@ use assay_protocol::{AttemptKind, Grant};
 use assay_runner::{
     RunnerNode,
     transfer::{
-        BATCH_MAX, COLUMN_PATH, ColumnQuery, PIECES_PATH, QUERY_BYTES_MAX, Reader, STORE_TABLE_PATH,
-        TABLE_PATH, THROUGH_PATH,
+        BATCH_MAX, COLUMN_PATH, ColumnQuery, PIECES_PATH, Prospect, QUERY_BYTES_MAX, Reader,
+        STORE_TABLE_PATH, TABLE_PATH, THROUGH_PATH,
     },
 };
 use axum::{
@@ -42,15 +42,18 @@ pub fn router() -> Router<Arc<NotaryRole>> {
 }
 
 /// A request counts as waiting until its first piece begins. So a reader that is slow holds no place that another needs,
-/// and a busy notary refuses before it has checked a signature or touched its disk.
+/// and a busy notary refuses before it has checked a signature or touched its disk. Those that wait for a place on the link cost no work, and
+/// have a bound of their own, which a large job cannot use to keep a small one out.
 async fn pieces(State(role): State<Arc<NotaryRole>>, request: Request) -> Result<Response, Refusal> {
     if role.waiting_requests.available_permits() == 0 {
         return Ok(later(body_reader(request.into_body())));
     }
     let Admitted { node, reader, mut body } = Admitted::from_request(request, &role).await?;
     let wants = reader.read_wants(&mut body, node.quota()).await?;
-    let Ok(waiting) = role.waiting_requests.clone().try_acquire_owned() else {
-        return Ok(later(body));
+    let waiting = match (reader.prospect(&wants), role.waiting_requests.clone().try_acquire_owned()) {
+        (Prospect::Begins, Ok(waiting)) => Some(waiting),
+        (Prospect::Waits, _) => None,
+        (Prospect::Begins, Err(_)) | (Prospect::MustComeBack, _) => return Ok(later(body)),
     };
     Ok(reader.into_body(wants, body, move || drop(waiting)).into_response())
 }

@@ -10,12 +10,14 @@ use assay_commitment::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::TaskId;
 use assay_https::{Body, Client, Request, encode_frame};
 use assay_protocol::{AttemptKind, StorageState};
-use assay_runner::transfer::STORE_TABLE_PATH;
+use assay_runner::transfer::{REQUEST_QUEUED, STORE_TABLE_PATH};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
+use tokio::io::AsyncReadExt;
 
 use crate::{
     grid::{Grid, TIMEOUT, new_key, parts},
+    reader::Reader,
     seals::finish,
 };
 
@@ -68,6 +70,56 @@ async fn notaries_with_a_limit_send_each_other_outputs_that_no_worker_holds() {
     let worker = grid.worker(None).await;
     grid.produce_stage(&worker, 0).await;
     finish(&mut grid, &worker, &[0, 1]).await;
+}
+
+/// Its link has 12 places. The readers give no credit, so each that begins keeps its place for two seconds.
+#[tokio::test]
+async fn a_crowd_of_readers_begins_a_few_at_a_time_and_the_rest_are_told_that_they_are_queued() {
+    let mut grid = Grid::plan(1).await;
+    grid.configs[0].link_mbit = Some(20.0);
+    grid.start_notary(0).await.unwrap();
+    grid.submit(&parts(2, PART_BYTES)).await;
+    let (readers, start) = ([(); 25].map(|()| Reader::new()), Instant::now());
+    let begin = async |reader: &Reader| {
+        let (mut reply, credit) = reader.ask(&grid, rand::random(), grid.parts[0]).await.unwrap();
+        let was_queued = reply.read_u8().await.unwrap() == REQUEST_QUEUED;
+        reply.read_u8().await.unwrap();
+        (start.elapsed(), was_queued, reply, credit)
+    };
+    let mut begun = tokio::time::timeout(TIMEOUT, join_all(readers.iter().map(begin))).await.unwrap();
+    begun.sort_by_key(|(began, ..)| *began);
+    assert!(begun[12].0 >= Duration::from_secs(2), "{:?}", begun[12].0);
+    assert!(begun.iter().any(|(_, was_queued, ..)| *was_queued));
+    // Those that have lost their places go on where they were.
+    let finish = begun.into_iter().map(async |(_, _, mut reply, credit)| {
+        drop(credit);
+        assert!(reply.read_to_end(&mut Vec::new()).await.unwrap() >= PART_BYTES);
+    });
+    tokio::time::timeout(TIMEOUT, join_all(finish)).await.unwrap();
+}
+
+/// Its link has six places. A part is more than the sockets hold, so the server stops polling the idlers' replies. The kernel would
+/// close their connections in the end, so the first idler shows that this was not why.
+#[tokio::test]
+async fn readers_that_allow_all_and_read_nothing_lose_their_places() {
+    const BYTES: usize = 8 << 20;
+    let mut grid = Grid::start(1).await;
+    grid.submit(&[parts(1, BYTES), parts(1, PART_BYTES)].concat()).await;
+    grid.stop_notary(0);
+    grid.configs[0].link_mbit = Some(8.0);
+    grid.start_notary(0).await.unwrap();
+    let mut idlers = Vec::new();
+    for attempt in 0..6 {
+        let reader = Reader::new();
+        idlers.push((reader.ask(&grid, attempt, grid.parts[0]).await.unwrap().0, reader));
+    }
+    let (reader, mut bytes) = (Reader::new(), Vec::new());
+    let mut reply = reader.ask(&grid, 6, grid.parts[1]).await.unwrap().0;
+    assert!(
+        tokio::time::timeout(TIMEOUT, reply.read_to_end(&mut bytes)).await.unwrap().unwrap() > PART_BYTES
+    );
+    idlers.truncate(1);
+    assert!(idlers[0].0.read_to_end(&mut bytes).await.unwrap() > BYTES);
 }
 
 #[tokio::test]

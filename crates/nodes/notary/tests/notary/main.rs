@@ -5,5 +5,6 @@ mod coordinator;
 mod grid;
 mod intake;
 mod link;
+mod reader;
 mod seals;
 mod toy;

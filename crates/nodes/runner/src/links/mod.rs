@@ -2,6 +2,7 @@
 
 mod downlink;
 mod download_pacer;
+mod places;
 mod uplink;
 
 use std::{collections::HashMap, sync::Mutex, time::Instant};
@@ -12,6 +13,7 @@ use assay_liveness::LEASE;
 
 pub use self::{
     downlink::{AwaitedReply, Downlink, DownlinkShare},
+    places::{Download, Place, Places, Prospect},
     uplink::{Uplink, UplinkReply},
 };
 
@@ -21,6 +23,8 @@ pub struct PeerLinks {
     pub metered: PeerLink,
     /// For traffic between two notaries, which has the same limits and is not counted.
     pub unmetered: PeerLink,
+    /// Only a notary's downloads need one.
+    pub places: Places,
     deprioritised_at: Mutex<HashMap<NodeId, Instant>>,
 }
 
@@ -33,6 +37,7 @@ pub struct PeerLink {
 impl PeerLinks {
     pub fn new(up: RateLimiter, down: RateLimiter) -> Self {
         Self {
+            places: Places::new(up.clone()),
             unmetered: PeerLink { up: up.counted_apart().into(), down: down.counted_apart().into() },
             metered: PeerLink { up: up.into(), down: down.into() },
             deprioritised_at: Mutex::default(),

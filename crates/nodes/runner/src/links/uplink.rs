@@ -19,6 +19,8 @@ use tokio::{
     sync::{Notify, oneshot},
 };
 
+use super::Place;
+
 /// The sending side of a runner's link. The default has no limit.
 #[derive(Default)]
 pub struct Uplink {
@@ -78,7 +80,7 @@ impl Uplink {
     /// Starts a reply to one request.
     pub fn reply(&self, job: JobId, class: ReaderClass, attempt: u64) -> UplinkReply<'_> {
         let priority = ServingPriority { is_repeat: false, class, has_begun: false, attempt };
-        UplinkReply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
+        UplinkReply { link: self, job, priority, place: None, granted_bytes: 0, run_bytes: 0 }
     }
 
     /// Whether over a second's worth of overhead is unpaid. Even a short request then waits long at the limiter, since
@@ -97,13 +99,31 @@ pub struct UplinkReply<'a> {
     link: &'a Uplink,
     job: JobId,
     priority: ServingPriority,
+    /// If it needs a place, it sends only while it has that.
+    place: Option<Place<'a>>,
     /// Bytes that it has been granted, and has not sent yet.
     granted_bytes: usize,
     /// The size of the pieces that it has begun since it last queued as one that has not begun.
     run_bytes: u64,
 }
 
-impl UplinkReply<'_> {
+impl<'a> UplinkReply<'a> {
+    /// From now on it sends only while it has this place.
+    pub fn in_place(self, place: Option<Place<'a>>) -> Self {
+        Self { place, ..self }
+    }
+
+    /// Awaits a step that sends nothing, such as finding a piece, once it has its place.
+    pub async fn prepare<T>(&mut self, step: impl Future<Output = T>) -> T {
+        self.during(0, step).await
+    }
+
+    async fn during<T>(&mut self, bytes: usize, step: impl Future<Output = T>) -> T {
+        let Some(place) = &mut self.place else { return step.await };
+        place.take().await;
+        place.during(bytes, step).await
+    }
+
     /// Waits until the reply's first piece may begin. Until then the caller need hold no buffer.
     pub async fn wait_for_first_quantum(&mut self, piece: PieceRef) {
         if self.link.is_limited() {
@@ -124,9 +144,14 @@ impl UplinkReply<'_> {
         let mut history = self.link.history.lock().unwrap();
         self.priority.is_repeat = history.is_repeat(self.priority.attempt, piece);
         history.record(self.priority.attempt, piece);
+        if let Some(place) = self.place.as_mut().filter(|_| self.priority.is_repeat) {
+            place.note_waste();
+            place.give_up();
+        }
         // A reply that has begun is not interrupted, but only for as many bytes as an honest reader asks for at once.
         if self.run_bytes >= BATCH_BYTES {
             (self.priority.has_begun, self.run_bytes) = (false, 0);
+            self.place.iter_mut().for_each(Place::give_up);
         }
         self.run_bytes = self.run_bytes.saturating_add(piece.bytes);
     }
@@ -143,14 +168,21 @@ impl UplinkReply<'_> {
                 self.wait_for_grant(length - self.granted_bytes).await;
             }
             self.granted_bytes -= length;
-            to.write_all(bytes.split_off(..length).expect("it is within the slice")).await?;
-            // Or TLS would collect many quanta for a connection that is stalled, and send them all at once.
-            to.flush().await?;
+            let quantum = bytes.split_off(..length).expect("it is within the slice");
+            let write = async {
+                to.write_all(quantum).await?;
+                // Or TLS would collect many quanta for a connection that is stalled, and send them all at once.
+                to.flush().await
+            };
+            self.during(length, write).await?;
         }
         to.flush().await
     }
 
     async fn wait_for_grant(&mut self, bytes: usize) {
+        if let Some(place) = &mut self.place {
+            place.take().await;
+        }
         let (grant, granted) = oneshot::channel();
         let entry = {
             let waiting = &mut *self.link.waiting.lock().unwrap();

@@ -43,6 +43,7 @@ pub(crate) use self::{
     pull::{PullError, PullEvent},
 };
 use crate::RunnerNode;
+pub use crate::links::Prospect;
 
 /// Where a notary takes a request for pieces.
 pub const PIECES_PATH: &str = "/v1/pieces";
