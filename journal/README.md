@@ -100,6 +100,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [grouping](grouping.md), [read-coder](read-coder.md) | Grouping overlapping reads in the client, and coding them against their consensus. |
 | [long-uploads](long-uploads.md) | An upload that outlasts the hosts that it began with. |
 | [full-link](full-link.md) | Uploads of full-size parts that fill a site's link. |
+| [download-places](download-places.md) | How many downloads a notary sends at once, so that they leave the sessions room. |
 | [upload-past-slow-notaries](upload-past-slow-notaries.md) | A second lender, and a window that counts only the parts on the link. |
 
 ### Using a result

@@ -93,7 +93,7 @@ The result agrees with an independent count: the total of 376,968,320,206 k-mers
 
 - **The inbound link idles for 170 s around the close.** [We found no small mend](#why-the-close-stays-as-it-is).
 - **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. [One of the two causes](../widths.md#a-declared-size) is mended since.
-- About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. We did not find out which, or why.
+- About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. [They were reducers and their graph tasks](#the-two-bursts).
 - The notary with the small disk was full from 15 s after its restart, and was still given work. It gave up 144 attempts.
 - An interrupted `job fetch --only` began again from nothing. Every fetch did, since it cleared its hidden folder. It now keeps the files there that have the right hash, so only those that were under way come again.
 
@@ -114,6 +114,21 @@ We had read the 170 s as the notaries' reading, and then the last mappers. The j
 | Race the stragglers from the upload's end. An open job has no races. | At most 58 s, with the row above | It needs that state too. And the races would download while the outbound link is busiest, which is how 2 TB collapsed. |
 
 That is at most 3% of this job. None of it was tried.
+
+### The two bursts
+They were not bursts of losses. **Reducers whose outputs had been lost before their seals were made again over minutes, and ended together.** Each counts six times, with its five graph tasks. This is inferred from the job's status and the workers' samples, since no log names a restored output.
+
+| Seconds | Reducers made and not sealed | Seals queued | Reducers running on workers; never yet made | Outputs made again in the next 110 s |
+|---|--:|--:|---|--:|
+| 1,317 | 347 | 0 | 1,880; 1,693 | 1,650 |
+| 1,612 | 577 | 53 | 472; 87 | 2,250 |
+
+At both moments the notaries had run out of seals, with hundreds of reducers unsealed. In the second, up to 385 of the running reducers had been made before, and six times that is 2,310.
+A reducer that is made again needs a piece of every mapper. The workers with the slowest lines, of 4 to 6 Mbit/s, sent at their limits throughout, while most used under 60%. Reducers ended in waves for the whole job, first runs too, probably whenever the last such holder's output had been sent or replaced.
+
+The cause is the wait for a seal: up to 800 were queued, for about 150 s each, while a tenth of the workers left every 170 s. That is twenty times the brief's churn. **It explains only about 250 of the 600 or more reducers.** The rest may have been redone for slow holders, or after the two changes of leader, and the record cannot tell. We changed nothing.
+
+The slow notary withdrew and rejoined 31 times in its four minutes, mostly within seconds. No other withdrew.
 
 ### What clients saw of it
 An independent check held the clients' record against nine promises. **All nine held.** All 91 small jobs equalled the reference, and all 265 fetched results verified. No job was lost or doubled, and no status went backward. All 17 convicted workers had lied. The coordinators were silent for 7 s at most.
