@@ -111,7 +111,7 @@ We had read the 170 s as the notaries' reading, and then the last mappers. The j
 |---|---|---|
 | Skip the reading | Under 71 s, since the mappers needed most of that time anyway | [It once acknowledged a job without its input](twenty-terabytes.md#closing-the-upload). |
 | Deal the last split before the reading | 10 s, until the next straggler | The upload would need a state between open and acknowledged, in the ledger. |
-| Race the stragglers from the upload's end. An open job has no races. | At most 58 s, with the row above | It needs that state too. And the races would download while the outbound link is busiest, which is how 2 TB collapsed. |
+| Race the stragglers as eagerly from the upload's end as after the acknowledgement | At most 58 s, with the row above | It needs that state too. And the races would download while the outbound link is busiest. |
 
 That is at most 3% of this job. None of it was tried.
 
