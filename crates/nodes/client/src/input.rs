@@ -1,8 +1,13 @@
-//! Checking a job's input files before anything is asked of the grid.
+//! A job's input, and the one place where its kinds are told apart.
+//!
+//! [`names`] knows how each kind is spelled. An [`InputSource`] is checked before anything is asked of the grid, and a
+//! [`MeasuredInput`] has its sizes. Other code need only know whether this machine reads it, or the notaries import it.
 
 mod command;
 pub(crate) mod earlier;
 mod kept;
+mod measured;
+pub(crate) mod names;
 mod streamed;
 
 use std::{
@@ -13,26 +18,24 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use assay_api::{DatasetContents, notary::in_result};
+use assay_api::DatasetContents;
 use assay_program::{InputFile, StatedChecksum, read_saved_text, refused_name, shown_name};
 use indicatif::ProgressBar;
 
 pub use self::command::InputCommand;
-
-/// Notaries read these themselves.
-const IMPORT_SCHEMES: [&str; 3] = ["s3://", "https://", "http://"];
-const STDIN: &str = "-";
+pub(crate) use self::measured::MeasuredInput;
+use self::names::{STDIN, is_remote, is_url};
 
 /// The checksums that a sample sheet gives its files.
 pub type StatedChecksums = BTreeMap<PathBuf, StatedChecksum>;
 
-/// Where a job's input comes from.
+/// Where a job's input comes from. It has files or URLs, and never both.
 #[derive(Clone)]
-pub enum InputSource {
+pub struct InputSource {
     /// Files and pipes, which this machine reads and uploads.
-    Files(Vec<LocalFile>),
-    /// The URLs of objects in a bucket, or of files on an archive. Notaries read them, so they never pass through this machine.
-    Bucket(Vec<String>),
+    pub(crate) files: Vec<LocalFile>,
+    /// Objects in a bucket, and files on an archive or in results. Notaries read them, so they never pass through this machine.
+    pub(crate) urls: Vec<String>,
 }
 
 /// A file or a pipe on this machine.
@@ -74,11 +77,11 @@ impl InputSource {
             names.iter().filter(|name| **name == *STDIN).count() < 2,
             "the standard input can be read only once"
         );
-        if commands.is_empty()
-            && !names.is_empty()
-            && names.iter().all(|name| is_url(name) || is_result(name))
-        {
-            return Ok(Self::Bucket(names.iter().map(|name| name.display().to_string()).collect()));
+        if commands.is_empty() && names.iter().all(|name| is_remote(name)) {
+            return Ok(Self {
+                files: Vec::new(),
+                urls: names.iter().map(|name| name.display().to_string()).collect(),
+            });
         }
         ensure!(
             !names.iter().any(|name| is_url(name)),
@@ -86,37 +89,33 @@ impl InputSource {
         );
         let file = |name: &PathBuf| streamed(name).map_or_else(|| LocalFile::inspect(name), Ok);
         let outputs = (1..).zip(commands).map(|(number, command)| Ok(command.output(number)));
-        names.iter().map(file).chain(outputs).collect::<Result<_, _>>().map(Self::Files)
+        Ok(Self { files: names.iter().map(file).chain(outputs).collect::<Result<_, _>>()?, urls: Vec::new() })
     }
 
     /// What messages and the receipt call each file.
     pub fn names(&self) -> Vec<String> {
-        match self {
-            Self::Files(files) => files.iter().flat_map(LocalFile::names).collect(),
-            Self::Bucket(urls) => urls.iter().map(|url| shown_name(url)).collect(),
-        }
+        self.files
+            .iter()
+            .flat_map(LocalFile::names)
+            .chain(self.urls.iter().map(|url| shown_name(url)))
+            .collect()
     }
 
-    /// The files that this machine reads.
-    pub(crate) fn local_files(&self) -> &[LocalFile] {
-        match self {
-            Self::Files(files) => files,
-            Self::Bucket(_) => &[],
-        }
+    /// Its files, for a command that has no grid. Otherwise it fails with `refusal`.
+    pub(crate) fn only_local(self, refusal: &'static str) -> anyhow::Result<Vec<LocalFile>> {
+        ensure!(self.urls.is_empty(), refusal);
+        Ok(self.files)
     }
 
     /// Whether some of it is gone once it has been read.
     pub(crate) fn has_pipes(&self) -> bool {
-        self.local_files().iter().any(|file| file.bytes.is_none())
+        self.files.iter().any(|file| file.bytes.is_none())
     }
-}
 
-pub(crate) fn is_url(name: &Path) -> bool {
-    name.to_str().is_some_and(|name| IMPORT_SCHEMES.iter().any(|scheme| name.starts_with(scheme)))
-}
-
-pub(crate) fn is_result(name: &Path) -> bool {
-    name.to_str().and_then(in_result).is_some()
+    /// Whether this machine can read all of it more than once. A download may be paid for.
+    pub(crate) fn can_be_reread(&self) -> bool {
+        self.urls.is_empty() && !self.has_pipes()
+    }
 }
 
 /// These names, with those of each `@LIST` in its place. No list is left among them.

@@ -26,7 +26,6 @@ mod kernel_version;
 mod keys;
 mod known;
 mod link_time;
-mod measured_input;
 mod notaries;
 mod origin;
 mod params;

@@ -10,11 +10,14 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use assay_api::{DatasetContents, notary::RESULT_SCHEME};
+use assay_api::{DatasetContents, notary::Measured};
 use assay_program::{InputFile, InputSummary, SeenFiles};
 use indicatif::ProgressBar;
 
-use crate::{LocalFile, input::warn, measured_input::MeasuredInput};
+use crate::{
+    LocalFile,
+    input::{names, warn},
+};
 
 pub(crate) const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
@@ -37,15 +40,9 @@ pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Refuses an input that names a file twice.
-pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
-    match input {
-        MeasuredInput::Files(files) => check_paths(files),
-        MeasuredInput::Urls(_, measured) => match &measured.repeated {
-            Some(name) => bail!("{name} is given more than once. {ADVICE}"),
-            None => Ok(()),
-        },
-    }
+/// Refuses two URLs that lead to one file.
+pub(crate) fn check_urls(found: &Measured) -> anyhow::Result<()> {
+    found.repeated.iter().try_for_each(|name| bail!("{name} is given more than once. {ADVICE}"))
 }
 
 /// The files that one command has read so far, for one job or for the samples of a sheet.
@@ -131,7 +128,7 @@ fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<ReadFile> {
         Some(file) if file.dataset().is_some() => None,
         Some(file) if file.is_streamed() => Some(Place::Store),
         Some(file) if file.bytes.is_some() => Some(Place::Disk(file.input_file().clone())),
-        None if [RESULT_SCHEME, "s3://"].iter().any(|it| summary.name.starts_with(it)) => Some(Place::Store),
+        None if names::is_stored(summary.name.as_ref()) => Some(Place::Store),
         _ => Some(Place::Unknown),
     };
     read.iter()

@@ -16,8 +16,7 @@ use indicatif::ProgressBar;
 use crate::{
     Client, Error, GroupReads, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
-    input::ReadOptions,
-    measured_input::MeasuredInput,
+    input::{MeasuredInput, ReadOptions},
     plan::{UNKNOWN_SIZE, bases, check_size, declared_bases, declared_cutting, declared_sample, pipes},
     repeats::FilesRead,
     upload::{EarlyWork, Uploader},
@@ -89,13 +88,13 @@ impl Client {
         let UploadSources { upload, sources, .. } = self.upload_sources(id).await?;
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
-        let input = self.measured(input, &options, progress).await?;
+        let input = MeasuredInput::of(input, self, &options, progress).await?;
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
-        let samples = input.samples();
+        let samples = &input.samples;
         let (draft, count) = (&upload.draft, sources.len());
         let cutting = match declared_bases(upload.input_bytes) {
-            Some(bases) => declared_cutting(draft, bases, &samples, count),
-            None => plan::cutting_for_source(draft, bases(&samples), pipes(&samples), count),
+            Some(bases) => declared_cutting(draft, bases, samples, count),
+            None => plan::cutting_for_source(draft, bases(samples), pipes(samples), count),
         };
         // A finished source is added again to bring back lost parts. If none was grouped then, none may be now.
         if sources[index as usize].is_some()
@@ -122,7 +121,7 @@ impl Client {
             upload,
             planner: planner(&upload.draft)?,
             fleet: self.fleet().await?,
-            samples: &input.samples(),
+            samples: &input.samples,
             sources: Some(sources as u32),
             declared_bases: declared_bases(upload.input_bytes),
             saved: &uploader.saved,
@@ -130,11 +129,11 @@ impl Client {
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
         if !options.allow_repeats {
-            FilesRead::default().check(input.local_files(), &inputs, progress)?;
+            FilesRead::default().check(input.files, &inputs, progress)?;
         }
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         ensure!(
-            !inputs.iter().enumerate().any(|(at, read)| input.is_unsized(at) && read.records == 0),
+            !inputs.iter().zip(input.sizes()).any(|(read, bytes)| bytes.is_none() && read.records == 0),
             "a pipe brought no reads, so source {index} is not finished. If it should have none, give it an empty file"
         );
         let content_sum = uploader.content_sum(input, &inputs);

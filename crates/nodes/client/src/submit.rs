@@ -13,7 +13,6 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{
     Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_stated_sound,
     notary::{Measured, UNREAD, parse_bearer},
-    signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
@@ -22,12 +21,11 @@ use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
-    Client, Error, GroupReads, InputSource, JobPlanner, LocalFile, RoomOptions,
+    Client, Error, GroupReads, InputSource, JobPlanner, RoomOptions,
     door::{is_no_room, when_admitted},
-    input::{ReadOptions, StatedChecksums, check_all_are_read, set_length, warn, warn_uncompared},
+    input::{MeasuredInput, ReadOptions, warn, warn_uncompared},
     keys::OtherInput,
     link_time::Inflow,
-    measured_input::MeasuredInput,
     params::RECHECK_EVERY,
     plan::{
         InputSample, SizedPart, UNKNOWN_SIZE, bases, check_size, declared_sample, grouped_bytes, pipes,
@@ -92,8 +90,7 @@ impl JobRequest {
 
     /// What the receipt is to say of the uploaded files, once they have been `read`. One that a dataset has too is refused.
     fn summaries(&self, read: Vec<InputSummary>) -> anyhow::Result<Vec<InputSummary>> {
-        let files = self.input.local_files();
-        let kept = |at: usize| Some(&files.get(at)?.dataset()?.files);
+        let kept = |at: usize| Some(&self.input.files.get(at)?.dataset()?.files);
         if !self.options.allow_repeats {
             let new: Vec<_> =
                 (0..read.len()).filter(|&at| kept(at).is_none()).map(|at| read[at].clone()).collect();
@@ -108,7 +105,9 @@ impl JobRequest {
 
     /// What is uploaded, as measured or as declared.
     pub(crate) fn sizes_of(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
-        self.room.declared_bytes.map_or_else(|| uploaded.samples(), |bytes| vec![declared_sample(bytes)])
+        self.room
+            .declared_bytes
+            .map_or_else(|| uploaded.samples.clone(), |bytes| vec![declared_sample(bytes)])
     }
 
     /// `None` if the input's size is not known.
@@ -116,10 +115,10 @@ impl JobRequest {
         let (samples, sizes) = (self.samples(uploaded), self.sizes_of(uploaded));
         let is_grouped = Packing::of(&draft.program).is_some_and(|packing| packing.may_be_grouped)
             && !matches!(self.options.grouping, GroupReads::No);
-        let upload_bytes = match uploaded {
+        let upload_bytes = match &uploaded.imported {
             // Notaries import files as they are, and pack them afterwards.
-            MeasuredInput::Urls(_, found) if pipes(&uploaded.samples()) == 0 => [found.bytes; 2],
-            MeasuredInput::Files(_) if is_grouped => grouped_bytes(&sizes),
+            Some(found) if pipes(&uploaded.samples) == 0 => [found.bytes; 2],
+            None if is_grouped => grouped_bytes(&sizes),
             _ => [self.plan.likely_stored_bytes(&sizes); 2],
         };
         (pipes(&samples) == 0)
@@ -135,7 +134,7 @@ impl JobRequest {
 
     pub(crate) fn cutting(&self, draft: &Pipeline, uploaded: &MeasuredInput) -> CutOptions {
         match self.room.declared_bytes {
-            Some(_) => self.plan.cutting_for_declared(draft, &self.samples(uploaded), &uploaded.samples()),
+            Some(_) => self.plan.cutting_for_declared(draft, &self.samples(uploaded), &uploaded.samples),
             None => self.plan.cutting(draft, &self.samples(uploaded)),
         }
     }
@@ -173,7 +172,7 @@ impl Client {
     ) -> anyhow::Result<(JobId, bool)> {
         let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
-        let measured = self.measured(input, options, progress).await?;
+        let measured = MeasuredInput::of(input, self, options, progress).await?;
         repeats::check_included(&request.datasets)?;
         if !options.allow_repeats {
             repeats::check_datasets(&request.all_datasets(), &[])?;
@@ -186,12 +185,8 @@ impl Client {
             self.check_doubted(&format!("dataset {}", doubted.dataset.id), request.room.assume_sound).await?;
         }
         let program = catalog.load(&draft, plan.attachments())?;
-        let urls = if let MeasuredInput::Urls(urls, found) = &measured {
-            Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
-        } else {
-            None
-        };
-        let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
+        let fingerprint =
+            Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, measured.version()));
         let uploaded = request.sizes_of(&measured);
         let attached_bytes = plan.likely_stored_bytes(&[]);
         if pipes(&samples) == 0 {
@@ -199,7 +194,7 @@ impl Client {
             let bytes = bytes.max(plan.bytes_despite_declaration(measured.text_bytes()));
             check_size(&draft, request.cutting(&draft, &measured), bytes, fleet)?;
         }
-        unpacked_size::check(request, (&draft, fleet), program.clone(), progress).await?;
+        unpacked_size::check((request, &measured), (&draft, fleet), program.clone(), progress).await?;
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
@@ -212,7 +207,7 @@ impl Client {
         };
         let mut opening =
             NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0, room };
-        let mut upload = match self.admitted(request, &mut opening, &program, progress).await {
+        let mut upload = match self.admitted((request, &measured), &mut opening, &program, progress).await {
             Err(refusal) if is_conflict(&refusal) => return Err(self.naming_job(refusal, key).await),
             upload => upload?,
         };
@@ -236,14 +231,10 @@ impl Client {
             progress.reset();
             outcome = self.complete((request, read), &upload, &measured, fleet, program, progress).await;
         }
-        // A pipe that ends in the middle of a record is more likely a broken download than a malformed file. And what streams from the
-        // store is checked against its hash only at its end.
-        let may_be_bad_transfer =
-            pipes(&measured.samples()) > 0 || input.local_files().iter().any(LocalFile::is_streamed);
         match outcome {
             Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
             Err(error) if upload.submitted_input.is_some() => Err(error),
-            Err(error) if is_malformed(&error) && !may_be_bad_transfer => {
+            Err(error) if is_malformed(&error) && !measured.may_break_off() => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
                 let _ = self.abandon_upload(upload.id).await;
                 Err(error)
@@ -261,7 +252,7 @@ impl Client {
     /// not stored. So one that seems too large for the quota or the store is measured.
     async fn admitted(
         &self,
-        request: &JobRequest,
+        (request, input): (&JobRequest, &MeasuredInput<'_>),
         opening: &mut NewUpload,
         program: &Arc<dyn Program>,
         progress: &ProgressBar,
@@ -284,7 +275,8 @@ impl Client {
         };
         let Some(room) = room.filter(|room| (1..guess).contains(room)) else { return Err(refusal.into()) };
         let least =
-            stored_bytes_min(request, &opening.draft, program.clone(), (limit, room), progress).await?;
+            stored_bytes_min((request, input), &opening.draft, program.clone(), (limit, room), progress)
+                .await?;
         if least > room && is_no_room(&refusal) {
             // The measuring has stopped there, so the guess says better how much is lacking.
             return Err(refusal.into());
@@ -305,48 +297,6 @@ impl Client {
         Ok(self.quotas().await?.into_iter().rfind(|usage| is_own(&usage.quota.owner)))
     }
 
-    /// Finds an input's size, and gives the progress bar that length. An input that names a file twice is refused.
-    pub(crate) async fn measured<'a>(
-        &self,
-        input: &'a InputSource,
-        options: &ReadOptions,
-        progress: &ProgressBar,
-    ) -> anyhow::Result<MeasuredInput<'a>> {
-        options.grouping.check()?;
-        let measured = match input {
-            InputSource::Files(files) => MeasuredInput::Files(files),
-            InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
-        };
-        // The notaries have checked the files that URLs stand for.
-        if let MeasuredInput::Files(files) = measured {
-            Submission::check_file_names(files.iter().map(|file| &file.input_file().name))?;
-        }
-        if !options.allow_repeats {
-            repeats::check_names(&measured)?;
-        }
-        self.check_can_hold(&measured, &options.stated).await?;
-        set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
-        Ok(measured)
-    }
-
-    /// Refuses checksums that would not be compared.
-    async fn check_can_hold(
-        &self,
-        input: &MeasuredInput<'_>,
-        stated: &StatedChecksums,
-    ) -> anyhow::Result<()> {
-        match input {
-            _ if stated.is_empty() => Ok(()),
-            MeasuredInput::Files(files) => {
-                check_all_are_read(stated, files.iter().map(|it| &it.input_file().name))
-            }
-            MeasuredInput::Urls(_, found) => {
-                self.require_release_9("hold a URL to the sheet's checksum").await?;
-                check_all_are_read(stated, found.files.iter().map(|file| &file.url))
-            }
-        }
-    }
-
     /// Adds the job's own files to what was `read` before.
     async fn complete(
         &self,
@@ -363,15 +313,13 @@ impl Client {
         let cutting = request.cutting(&upload.draft, input);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
-            let files = match input {
-                MeasuredInput::Files(files) => files,
-                MeasuredInput::Urls(_, found) => {
-                    check_versions_known(found, key, upload.id)?;
-                    warn_uncompared(progress, options.stated.keys());
-                    read.add(&[], &self.files_of_key(key).await?);
-                    return Ok(());
-                }
-            };
+            let files = input.files;
+            if let Some(found) = &input.imported {
+                check_versions_known(found, key, upload.id)?;
+                warn_uncompared(progress, options.stated.keys());
+                read.add(&[], &self.files_of_key(key).await?);
+                return Ok(());
+            }
             let (names, inputs) = Cutter::start(program, files, cutting, options, progress).names().await?;
             let (parts, _) = request.arrange(names.into_iter().map(|name| (name, name.bytes)));
             let is_order_free = upload.draft.program.name == assay_tidewater::NAME;
@@ -407,7 +355,7 @@ impl Client {
             None => (saving.await?, None),
         };
         if !options.allow_repeats {
-            read.check(input.local_files(), &inputs, progress)?;
+            read.check(input.files, &inputs, progress)?;
         }
         let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(inputs)?;
@@ -440,7 +388,7 @@ impl Client {
             program_files,
             name: name.clone(),
         };
-        self.acknowledgement(&uploader, submission, pipes(&input.samples()) > 0).await
+        self.acknowledgement(&uploader, submission, pipes(&input.samples) > 0).await
     }
 
     /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.
@@ -500,7 +448,7 @@ impl Client {
 /// The least that an input is sure to store, as far as it takes to tell whether that is over `room`. It is never 0, which
 /// would mark an upload of pipes.
 async fn stored_bytes_min(
-    request: &JobRequest,
+    (request, measured): (&JobRequest, &MeasuredInput<'_>),
     draft: &Pipeline,
     program: Arc<dyn Program>,
     (limit, room): (&str, u64),
@@ -508,18 +456,14 @@ async fn stored_bytes_min(
 ) -> anyhow::Result<u64> {
     let JobRequest { plan, input, options, .. } = request;
     let doubt = format!("the input may not fit in the {} that {limit} has left", DecimalBytes(room));
-    let files = match input {
-        InputSource::Files(files) if files.iter().all(|file| file.bytes.is_some()) => files,
-        // A pipe can be read only once, and a download may be paid for.
-        _ => {
-            warn(progress, &format!("{doubt}. If so, its upload will stop there"));
-            return Ok(1);
-        }
-    };
+    if !input.can_be_reread() {
+        warn(progress, &format!("{doubt}. If so, its upload will stop there"));
+        return Ok(1);
+    }
     warn(progress, &format!("{doubt}. It is read first, to find out"));
-    let cutting = request.cutting(draft, &MeasuredInput::Files(files));
+    let cutting = request.cutting(draft, measured);
     let (options, read) = (ReadOptions { checksums: false, ..options.clone() }, ProgressBar::hidden());
-    let cutter = Cutter::start(program, files, cutting, &options, &read);
+    let cutter = Cutter::start(program, measured.files, cutting, &options, &read);
     Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))
 }
 

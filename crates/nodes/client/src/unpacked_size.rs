@@ -11,8 +11,7 @@ use indicatif::ProgressBar;
 
 use crate::{
     JobRequest, LocalFile,
-    input::{ReadOptions, warn},
-    measured_input::MeasuredInput,
+    input::{MeasuredInput, ReadOptions, warn},
     plan::{check_parts, check_size},
     upload::Cutter,
 };
@@ -24,25 +23,24 @@ const UNPACKED_SAMPLE_BYTES_MAX: u64 = 256 << 20;
 const MARGIN: u64 = 2;
 
 pub(crate) async fn check(
-    request: &JobRequest,
+    (request, input): (&JobRequest, &MeasuredInput<'_>),
     (draft, fleet): (&Pipeline, Fleet),
     program: Arc<dyn Program>,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
-    let files = request.input.local_files();
     let stores_text = request.plan.bytes_despite_declaration(u64::MAX) > 0;
-    if !stores_text || request.input.has_pipes() || files.iter().any(LocalFile::is_streamed) {
+    if !stores_text || input.may_break_off() {
         return Ok(());
     }
-    let cutting = request.cutting(draft, &MeasuredInput::Files(files));
+    let cutting = request.cutting(draft, input);
     let may_not_fit = |guess: &u64| check_size(draft, cutting, guess.saturating_mul(MARGIN), fleet).is_err();
-    let Some(guess) = guess_bytes(files).filter(may_not_fit) else { return Ok(()) };
+    let Some(guess) = guess_bytes(input.files).filter(may_not_fit) else { return Ok(()) };
     warn(
         progress,
         "once unpacked, the input may be too large for this pipeline. It is read first, to find out",
     );
     let options = ReadOptions { checksums: false, ..request.options.clone() };
-    let cutter = Cutter::start(program, files, cutting, &options, &ProgressBar::hidden());
+    let cutter = Cutter::start(program, input.files, cutting, &options, &ProgressBar::hidden());
     let (parts, bytes) = cutter.count_up_to(PARTS_MAX as usize).await?;
     // If the counting has stopped short, the guess gives the better advice.
     let bytes = if parts > PARTS_MAX.into() { bytes.max(guess) } else { bytes };

@@ -47,8 +47,7 @@ use crate::{
     Client, Error, LocalFile,
     door::is_room_taken,
     error::RequestFailure,
-    input::{ReadOptions, warn},
-    measured_input::MeasuredInput,
+    input::{MeasuredInput, ReadOptions, warn},
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
     params::RECHECK_EVERY,
 };
@@ -217,7 +216,7 @@ impl Uploader {
 
     /// What the parts of the files that were `read` must add up to, if the grid checks that. Imports are cut by notaries, in order.
     pub fn content_sum(&self, input: &MeasuredInput, read: &[InputSummary]) -> Option<ContentSum> {
-        let is_checked = self.checks_contents && matches!(input, MeasuredInput::Files(_));
+        let is_checked = self.checks_contents && input.imported.is_none();
         is_checked.then(|| read.iter().map(|file| file.content_sum).sum())
     }
 
@@ -252,19 +251,14 @@ impl Uploader {
         cutting: CutOptions,
         options: &ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        match input {
-            MeasuredInput::Files(files) => match self.grouped_packing(input, options).await {
-                Some(packing) => self.send_grouped((program, packing), files, cutting, options).await,
-                None => {
-                    self.send(
-                        Cutter::start(program, files, cutting, options, &self.progress),
-                        options.threads,
-                    )
-                    .await
-                }
-            },
-            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options).await,
+        if let Some(found) = &input.imported {
+            return self.import(found, cutting, options).await;
         }
+        if let Some(packing) = self.grouped_packing(input, options).await {
+            return self.send_grouped((program, packing), input, cutting, options).await;
+        }
+        self.send(Cutter::start(program, input.files, cutting, options, &self.progress), options.threads)
+            .await
     }
 
     async fn send(

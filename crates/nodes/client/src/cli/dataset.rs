@@ -1,17 +1,17 @@
 //! `assay dataset`, and the flags and names by which a submission keeps or reads one.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use assay_api::Dataset;
-use assay_dataflow::DatasetName;
 use bytesize::ByteSize;
 use indicatif::DecimalBytes;
 use serde_json::json;
 
 use super::{connect::GridArgs, output::Printer, show};
-use crate::RoomOptions;
-
-const SCHEME: &str = "dataset:";
+use crate::{
+    RoomOptions,
+    input::names::{DATASET, dataset_in},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,7 +69,7 @@ impl Command {
                 )
             }
             Self::Delete { id } => {
-                let prefix = id.strip_prefix(SCHEME).unwrap_or(&id);
+                let prefix = id.strip_prefix(DATASET).unwrap_or(&id);
                 Dataset::check_digits_to_delete(prefix).map_err(crate::Error::from)?;
                 let id = client.dataset(prefix).await?.dataset.id;
                 client.delete_dataset(id).await?;
@@ -84,20 +84,10 @@ fn row(Dataset { id, bytes, owner, job, input, data_lost, .. }: &Dataset) -> Str
     format!("{id}\t{}\t{owner}\t{job}\t{}{alarm}", DecimalBytes(*bytes), show::input(input))
 }
 
-/// The ID of `dataset:ID`.
-pub(super) fn id_in(name: &Path) -> Option<&str> {
-    name.to_str()?.strip_prefix(SCHEME)
-}
-
-/// `dataset:ID`.
-pub(super) fn name_of(id: DatasetName) -> PathBuf {
-    format!("{SCHEME}{id}").into()
-}
-
 /// A dataset is part of a job's terms, which are settled before its sources are read. And no sample is made of one.
 pub(super) fn refuse_among(names: &[PathBuf]) -> anyhow::Result<()> {
-    match names.iter().find_map(|name| id_in(name)) {
-        Some(id) => anyhow::bail!("{SCHEME}{id} can be read only as one of the FILES of `assay job submit`"),
+    match names.iter().find_map(|name| dataset_in(name)) {
+        Some(id) => anyhow::bail!("{DATASET}{id} can be read only as one of the FILES of `assay job submit`"),
         None => Ok(()),
     }
 }

@@ -17,8 +17,10 @@ use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
 use crate::{
     InputCommand, InputSource, LocalFile,
     input::{
-        StatedChecksums, check_all_are_read, earlier::Results, expand_lists, expand_lists_from, is_result,
-        is_url,
+        StatedChecksums, check_all_are_read,
+        earlier::Results,
+        expand_lists, expand_lists_from,
+        names::{dataset_in, is_bucket_pattern, is_dataset, is_result, is_url},
     },
 };
 
@@ -57,8 +59,8 @@ impl GivenInput {
     /// The input of a command that has no grid to ask.
     pub fn inspect_locally(&self) -> anyhow::Result<InputSource> {
         let input = InputSource::of_names(&self.names, &self.commands, |_| None)?;
-        if let InputSource::Files(files) = &input {
-            check_all_are_read(&self.stated, files.iter().map(|file| &file.input_file().name))?;
+        if input.urls.is_empty() {
+            check_all_are_read(&self.stated, input.files.iter().map(|file| &file.input_file().name))?;
         }
         Ok(input)
     }
@@ -90,7 +92,7 @@ impl GivenInput {
         let sides = pipeline.map(UserPipeline::results_named_in).unwrap_or_default();
         // A sample must know its files. Any other pattern is left to the notaries.
         let has_samples = self.sheet.is_some() || pipeline.is_some_and(UserPipeline::reads_samples);
-        let is_ours_to_list = |name: &Path| has_samples && name.to_str().is_some_and(is_bucket_pattern);
+        let is_ours_to_list = |name: &Path| has_samples && is_bucket_pattern(name);
         let mut results = None;
         if !sides.is_empty() || self.names.iter().any(|name| is_result(name) || is_ours_to_list(name)) {
             let results = results.insert(Results::new(grid.connect()?, grid.pin.grid_key()?));
@@ -113,7 +115,7 @@ impl GivenInput {
         is_pipeline: bool,
     ) -> anyhow::Result<BTreeMap<PathBuf, LocalFile>> {
         let mut recut = BTreeMap::new();
-        let named = Vec::from_iter(self.names.iter().filter_map(|name| Some((name, dataset::id_in(name)?))));
+        let named = Vec::from_iter(self.names.iter().filter_map(|name| Some((name, dataset_in(name)?))));
         if named.is_empty() {
             return Ok(recut);
         }
@@ -134,7 +136,7 @@ impl GivenInput {
                 .with_context(|| format!("{} does not fit {}", self.sheet_path.display(), name.display()))?;
         }
         if !is_pipeline || self.names.len() + self.commands.len() == 1 && first.dataset.includes.is_empty() {
-            self.names.retain(|name| dataset::id_in(name).is_none());
+            self.names.retain(|name| !is_dataset(name));
             self.included = datasets.into_iter().map(|(_, contents)| contents).collect();
             return Ok(recut);
         }
@@ -181,8 +183,4 @@ pub(super) fn expand_cells(sheet: &Path, cells: &[PathBuf]) -> anyhow::Result<Ve
 fn expand_sheet(sheet: &mut SampleSheet, expansions: &Expansions) -> anyhow::Result<Vec<PathBuf>> {
     sheet.expand(|cell| expansions[cell.as_os_str()].clone()).map_err(anyhow::Error::msg)?;
     Ok(sheet.files())
-}
-
-fn is_bucket_pattern(name: &str) -> bool {
-    name.starts_with("s3://") && (name.ends_with('/') || name.contains(['*', '?']))
 }

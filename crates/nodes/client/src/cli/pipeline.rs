@@ -14,13 +14,13 @@ use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::{
-    UsageError, dataset,
+    UsageError,
     given::GivenInput,
     output::Printer,
     submit_args::{CommandArgs, RepeatArgs},
     templates::NewArgs,
 };
-use crate::InputSource;
+use crate::{InputSource, input::names::is_dataset};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -68,7 +68,7 @@ impl CheckArgs {
         let given = sheet.or_files(&files)?.with_commands(&commands)?;
         let input = given.inspect_locally()?;
         let user = read(&pipeline, Risk::default(), &given, &input)?;
-        let InputSource::Files(files) = input else { bail!("the check reads only local files and commands") };
+        let files = input.only_local("the check reads only local files and commands")?;
         repeats.check(&files)?;
         let files: Vec<_> =
             files.iter().map(|file| file.checked(&ProgressBar::hidden(), &given.stated)).collect();
@@ -198,9 +198,7 @@ impl SheetArgs {
         let given = GivenInput::of_files(files)?;
         match &self.samples {
             None => Ok(given),
-            Some(sheet) if given.names.iter().all(|name| dataset::id_in(name).is_some()) => {
-                given.with_sheet(sheet)
-            }
+            Some(sheet) if given.names.iter().all(|name| is_dataset(name)) => given.with_sheet(sheet),
             Some(_) => bail!(UsageError(Self::NO_FILES.into())),
         }
     }

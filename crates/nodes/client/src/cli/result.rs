@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, path::PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use assay_api::{RemainingRisk, numeric_params};
 use assay_commitment::NodeId;
 use assay_dataflow::Risk;
@@ -22,7 +22,7 @@ use super::{
     submit_args::{CommandArgs, KmerArgs, RepeatArgs},
 };
 use crate::{
-    InputSource, Rejection, Selection,
+    Rejection, Selection,
     input::set_length,
     origin::{Ancestry, Origin},
     repeats::FilesRead,
@@ -160,11 +160,9 @@ impl Reference {
             (self.kmer_args.params()?, self.sheet.or_files(&self.files)?.with_commands(&self.commands)?);
         let input = given.inspect_locally()?;
         let user = self.pipeline.read(Risk::default(), &given, &input)?;
-        let InputSource::Files(files) = input else {
-            bail!(
-                "the reference reads only local files and commands, as in --from-command 'aws s3 cp s3://BUCKET/KEY -'"
-            );
-        };
+        let files = input.only_local(
+            "the reference reads only local files and commands, as in --from-command 'aws s3 cp s3://BUCKET/KEY -'",
+        )?;
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));

@@ -21,15 +21,13 @@ pub(super) use self::show::headline;
 use super::{
     TimedOut,
     connect::{GridArgs, GridKeyArgs},
-    dataset,
     job::{parse_time, selection},
     output::{Printer, bar, count, interruptible},
     publish::local_path_in,
     result::warn_if_unpinned,
 };
-use crate::{Client, Error, Selection, study_folder::verify_study};
+use crate::{Client, Error, Selection, input::names, study_folder::verify_study};
 
-const SCHEME: &str = "study:";
 const STUDY: &str = "A study's name or id. Add @VERSION for an earlier version";
 const STUDY_TO_CHANGE: &str = "A study's id, or the name of one of your own";
 const OWN: StudyQuery = StudyQuery { to_change: true, files: false };
@@ -202,7 +200,7 @@ async fn warn_of_folders(client: &Client, study: &str) -> anyhow::Result<()> {
 
 /// A command that takes only studies needs no `study:`, but may be given it.
 fn bare(text: &str) -> &str {
-    text.strip_prefix(SCHEME).unwrap_or(text)
+    text.strip_prefix(names::STUDY).unwrap_or(text)
 }
 
 fn names_version(text: &str, name: &str) -> bool {
@@ -339,11 +337,6 @@ async fn delete(client: &Client, text: &str, with_inputs: bool, output: Printer)
     refusal.map_or(Ok(()), |why| Err(anyhow!("dataset {} was not deleted: {why}", datasets[0])))
 }
 
-/// The STUDY of `study:STUDY`.
-pub(super) fn named_by(name: &Path) -> Option<&str> {
-    name.to_str()?.strip_prefix(SCHEME)
-}
-
 /// The reads of a sample's newest version.
 pub(super) fn kept_input(sample: &SampleStatus) -> anyhow::Result<DatasetName> {
     match (sample.dataset, &sample.reason) {
@@ -359,7 +352,7 @@ pub(super) fn kept_input(sample: &SampleStatus) -> anyhow::Result<DatasetName> {
 pub(super) async fn expand(client: &Client, names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
     for name in names {
-        let Some(text) = named_by(name) else {
+        let Some(text) = names::study_in(name) else {
             expanded.push(name.clone());
             continue;
         };
@@ -370,7 +363,7 @@ pub(super) async fn expand(client: &Client, names: &[PathBuf]) -> anyhow::Result
         for sample in &samples {
             let kept =
                 kept_input(sample).with_context(|| format!("sample {} of study {text}", sample.name))?;
-            expanded.push(dataset::name_of(kept));
+            expanded.push(names::of_dataset(kept));
         }
         eprintln!(
             "The job reads {} of {}@{}.",

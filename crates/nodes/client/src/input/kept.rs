@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use assay_api::DatasetContents;
 
-use super::{InputSource, LocalFile, Origin, streamed::StoredPieces};
+use super::{InputSource, LocalFile, Origin, names, streamed::StoredPieces};
 use crate::{Client, Error, notaries::Purpose};
 
 impl LocalFile {
@@ -26,7 +26,7 @@ impl LocalFile {
             let &(id, job) = homes.get(&parts[0]).unwrap_or(&own);
             StoredPieces { purpose: Purpose::Dataset(id), job, pieces: parts.into() }
         });
-        let (name, stored) = (format!("dataset:{}", own.0), stored.collect());
+        let (name, stored) = (names::of_dataset(own.0).display().to_string(), stored.collect());
         let mut local = Self::streamed(client, name, stored, Origin::Dataset(Arc::new(contents)));
         local.file.is_cut = true;
         Ok(local)
@@ -52,6 +52,6 @@ impl LocalFile {
 impl InputSource {
     /// The datasets among its files.
     pub(crate) fn datasets(&self) -> impl Iterator<Item = &DatasetContents> {
-        self.local_files().iter().filter_map(LocalFile::dataset)
+        self.files.iter().filter_map(LocalFile::dataset)
     }
 }

@@ -26,9 +26,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{CutPart, Cutter, SignedAck, Uploader, stopped, to_cut};
 use crate::{
-    Error, LocalFile, ReadOptions,
-    input::warn,
-    measured_input::MeasuredInput,
+    Error, ReadOptions,
+    input::{MeasuredInput, warn},
     params::RECHECK_EVERY,
     plan::{bases, pipes},
 };
@@ -103,9 +102,8 @@ impl Uploader {
         input: &MeasuredInput<'_>,
         options: &ReadOptions,
     ) -> Option<Packing> {
-        let samples = input.samples();
-        let packing =
-            self.groupable.filter(|_| pipes(&samples) > 0 || bases(&samples) >= GROUPED_BASES_MIN)?;
+        let samples = &input.samples;
+        let packing = self.groupable.filter(|_| pipes(samples) > 0 || bases(samples) >= GROUPED_BASES_MIN)?;
         if !matches!(options.grouping, GroupReads::No) {
             return Some(packing);
         }
@@ -120,21 +118,20 @@ impl Uploader {
     pub(super) async fn send_grouped(
         &self,
         (program, packing): (Arc<dyn Program>, Packing),
-        files: &[LocalFile],
+        MeasuredInput { files, samples, .. }: &MeasuredInput<'_>,
         cutting: CutOptions,
         options: &ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         let (Grouping { choices }, fleet) =
             tokio::try_join!(self.client.grouping(self.job, self.source.0), self.client.fleet())?;
-        let samples = MeasuredInput::Files(files).samples();
-        let enough_bytes = if pipes(&samples) > 0 { u64::MAX } else { bases(&samples) / 2 };
+        let enough_bytes = if pipes(samples) > 0 { u64::MAX } else { bases(samples) / 2 };
         let (dir, read) = (options.grouping.dir(enough_bytes), ProgressBar::hidden());
         let room = room_in(&dir);
         let scratch = (dir, (room.spare_bytes)());
         let grouping = Options {
             packing,
             recorded: choices.into_iter().collect(),
-            is_rereadable: pipes(&samples) == 0,
+            is_rereadable: pipes(samples) == 0,
             threads: options.threads,
             room,
         };

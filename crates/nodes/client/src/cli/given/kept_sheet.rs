@@ -17,10 +17,10 @@ use assay_dataflow::JobId;
 use assay_program::{InputFile, InputSummary, shown_name};
 use assay_sandbox::SampleSheet;
 
-use super::{Expansions, expand_sheet, is_bucket_pattern};
+use super::{Expansions, expand_sheet};
 use crate::{
     Client,
-    input::{is_result, is_url},
+    input::names::{is_bucket_pattern, is_remote},
     result_folder::on_every_core,
 };
 
@@ -69,7 +69,7 @@ impl KeptNames<'_> {
             let near = self.beginning_with(folder.trim_end_matches('/'));
             return Ok(near.map(PathBuf::from).filter(|name| name.starts_with(&folder)).collect());
         }
-        if is_bucket_pattern(cell) {
+        if is_bucket_pattern(cell.as_ref()) {
             let (wildcard, pattern) = (cell.find(['*', '?']), KeyPattern::new(cell));
             let near = self.beginning_with(&cell[..wildcard.unwrap_or(cell.len())]);
             return Ok(near
@@ -101,7 +101,7 @@ impl KeptNames<'_> {
 fn check_same(given: &[PathBuf], folder: &Path, kept: &[&str]) -> anyhow::Result<()> {
     let mut earlier_folder = None;
     for (given, &kept) in given.iter().zip(kept) {
-        let is_local = !is_url(given) && !is_result(given);
+        let is_local = !is_remote(given);
         let shown = shown_name(&given.to_string_lossy());
         let is_moved = match Path::new(&shown).strip_prefix(folder) {
             Ok(cell) if is_local && cell.is_relative() => {
@@ -132,7 +132,7 @@ fn steps(path: &Path) -> Vec<Component<'_>> {
 fn a_sheet_fits_its_dataset_from_any_folder_but_not_with_other_files() {
     let fits = |cells: &[&str], folder: &str| {
         let beside =
-            |cell: &&str| if is_url(cell.as_ref()) { cell.into() } else { Path::new(folder).join(cell) };
+            |cell: &&str| if is_remote(cell.as_ref()) { cell.into() } else { Path::new(folder).join(cell) };
         let kept = ["march/a/x.fq", "march/./b/x.fq", "/data/c.fq", "https://host/d.fq"];
         check_same(&Vec::from_iter(cells.iter().map(beside)), folder.as_ref(), &kept).is_ok()
     };

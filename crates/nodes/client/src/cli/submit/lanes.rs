@@ -12,8 +12,8 @@ use assay_program::{InputSummary, shown_name, without_folders};
 use super::{Session, sample_key::SampleRequest};
 use crate::{
     LocalFile,
-    cli::{dataset, given::GivenInput},
-    input::{StatedChecksums, is_result, is_url},
+    cli::given::GivenInput,
+    input::{StatedChecksums, names},
 };
 
 /// What to do for the sample.
@@ -54,7 +54,7 @@ pub(super) async fn next_step(
 ) -> anyhow::Result<(Step, Vec<PathBuf>)> {
     let mut listed = Vec::new();
     for file in files {
-        if !(is_url(file) || is_result(file)) {
+        if !names::is_remote(file) {
             listed.push((file.clone(), None));
             continue;
         }
@@ -88,7 +88,7 @@ pub(super) async fn has_changed_url(
     files: &[PathBuf],
     counted: &[InputSummary],
 ) -> anyhow::Result<bool> {
-    for file in files.iter().filter(|file| is_url(file)) {
+    for file in files.iter().filter(|file| names::is_url(file)) {
         let differs = |RemoteFile { url, bytes, .. }: &RemoteFile| {
             counted
                 .iter()
@@ -143,7 +143,7 @@ fn relate(
     });
     for (file, bytes) in others {
         let name = shown_name(&file.to_string_lossy());
-        let is_remote = is_url(&file) || is_result(&file);
+        let is_remote = names::is_remote(&file);
         let is_namesake = |it: &InputSummary| without_folders(&it.name) == without_folders(&name);
         let at =
             unlisted.iter().position(|it| it.name == name).or_else(|| unlisted.iter().position(is_namesake));
@@ -155,7 +155,7 @@ fn relate(
             Some(bytes) if earlier.bytes != bytes || earlier.sha256.is_some() && !is_remote => {
                 Relation::Changed
             }
-            None if !(is_remote || file.exists() || name == "-") => Relation::Gone,
+            None if !(is_remote || file.exists() || name == names::STDIN) => Relation::Gone,
             _ => Relation::Alike,
         };
         // A sequencer gives a later run's files the same names, in another folder.
@@ -200,7 +200,7 @@ fn step(
     }
     match (sample.dataset, changed, missing) {
         (Some(kept), None, _) => {
-            Ok(Step::CountKept([dataset::name_of(kept)].into_iter().chain(new).collect()))
+            Ok(Step::CountKept([names::of_dataset(kept)].into_iter().chain(new).collect()))
         }
         (_, _, None) => Ok(Step::CountSheet),
         (_, Some(changed), Some(missing)) => bail!(

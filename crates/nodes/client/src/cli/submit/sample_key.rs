@@ -14,8 +14,8 @@ use assay_tidewater::Params;
 use super::{Identity, Session, Submit, lanes, samples::RESUME};
 use crate::{
     Client, Error, JobPlanner, TidewaterPlanner,
-    cli::{dataset, pipeline::SheetArgs},
-    input::StatedChecksums,
+    cli::pipeline::SheetArgs,
+    input::{StatedChecksums, names::is_dataset},
     keys::OtherInput,
     submit::{is_conflict, is_malformed},
 };
@@ -40,12 +40,12 @@ pub(super) struct SampleRequest {
 impl SampleRequest {
     /// Whether a dataset is among its files.
     pub fn reads_kept(&self) -> bool {
-        self.files.iter().any(|name| dataset::id_in(name).is_some())
+        self.files.iter().any(|name| is_dataset(name))
     }
 
     /// Whether it reads only a dataset, and so has nothing to upload or keep.
     pub fn is_all_kept(&self) -> bool {
-        self.files.iter().all(|name| dataset::id_in(name).is_some())
+        self.files.iter().all(|name| is_dataset(name))
     }
 }
 

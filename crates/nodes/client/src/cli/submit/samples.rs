@@ -32,8 +32,7 @@ use crate::{
         submit_args::parse_name,
         wait::{ensure_finalized, wait},
     },
-    input::{StatedChecksums, warn_uncompared},
-    measured_input::MeasuredInput,
+    input::{StatedChecksums, names, warn_uncompared},
     params::RECHECK_EVERY,
     repeats,
 };
@@ -91,7 +90,7 @@ impl Submit {
         output: Printer,
     ) -> anyhow::Result<()> {
         let (client, params) = (&session.client, serde_json::to_string(&self.kmer_planner()?.params)?);
-        let (mut listed, sheet) = match study::named_by(path) {
+        let (mut listed, sheet) = match names::study_in(path) {
             Some(study) => (self.kept_samples(client, study).await?, None),
             None => {
                 let sheet = SampleSheet::read(path)?;
@@ -156,7 +155,7 @@ impl Submit {
             return Err(UsageError("give the new study a --name".into()).into());
         }
         let listed = |sample: SampleStatus| Listed {
-            files: study::kept_input(&sample).map(|kept| vec![dataset::name_of(kept)]),
+            files: study::kept_input(&sample).map(|kept| vec![names::of_dataset(kept)]),
             sample: sample.name,
             fields: sample.fields,
             stated: Default::default(),
@@ -234,26 +233,21 @@ impl Submit {
         }
         let (mut local, mut urls) = (Vec::new(), Vec::new());
         for row in &rows {
-            match &row.work {
-                Ok(Work::Count(_, Some(InputSource::Bucket(own)))) => urls.extend_from_slice(own),
-                Ok(Work::Count(_, Some(InputSource::Files(files)))) => {
-                    let (stored, own): (Vec<_>, Vec<_>) =
-                        files.iter().cloned().partition(LocalFile::is_streamed);
-                    urls.extend(stored.iter().map(|file| file.input_file().name.clone()));
-                    local.extend(own);
-                }
-                _ => {}
-            }
+            let Ok(Work::Count(_, Some(input))) = &row.work else { continue };
+            let (stored, own): (Vec<_>, Vec<_>) =
+                input.files.iter().cloned().partition(LocalFile::is_streamed);
+            urls.extend(input.urls.iter().chain(stored.iter().map(|file| &file.input_file().name)).cloned());
+            local.extend(own);
         }
         self.read_args.repeats.check(&local)?;
         ensure!(
-            local.iter().filter(|file| file.input_file().name == "-").count() < 2,
+            local.iter().filter(|file| file.input_file().name == names::STDIN).count() < 2,
             "the standard input can be read only once"
         );
         if !urls.is_empty() {
             match session.client.measure(&urls).await {
                 Ok(_) if self.read_args.repeats.allow_repeats => {}
-                Ok(measured) => repeats::check_names(&MeasuredInput::Urls(&urls, measured))?,
+                Ok(measured) => repeats::check_urls(&measured)?,
                 // Its own sample will fail.
                 Err(_) if study.is_some() => {}
                 Err(error) => return Err(error.into()),
@@ -293,15 +287,14 @@ impl Submit {
                 request.files = files;
             }
         }
-        let names =
-            Vec::from_iter(request.files.iter().filter(|name| dataset::id_in(name).is_none()).cloned());
-        if names.is_empty() {
+        let uploaded = Vec::from_iter(request.files.iter().filter(|name| !names::is_dataset(name)).cloned());
+        if uploaded.is_empty() {
             request.is_small = true;
             return Ok(Work::Count(request, None));
         }
-        let input = GivenInput::of_files(&names)?.inspect(session.grid, None).await?;
-        request.has_contents = !input.has_pipes() && !matches!(input, InputSource::Bucket(_));
-        let bytes: u64 = input.local_files().iter().filter_map(|file| file.bytes).sum();
+        let input = GivenInput::of_files(&uploaded)?.inspect(session.grid, None).await?;
+        request.has_contents = input.can_be_reread();
+        let bytes: u64 = input.files.iter().filter_map(|file| file.bytes).sum();
         request.is_small = request.is_in_study && request.has_contents && bytes <= SMALL_BYTES_MAX;
         Ok(Work::Count(request, Some(input)))
     }

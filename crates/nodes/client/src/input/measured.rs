@@ -1,0 +1,115 @@
+//! What is known of an input before it is uploaded.
+
+use assay_api::{
+    FileList, Submission,
+    notary::{Measured, RemoteFile},
+    signed_url::without_signature,
+};
+use assay_commitment::Hash;
+use assay_program::{shown_name, stem_and_ending};
+use indicatif::ProgressBar;
+
+use super::{InputSource, LocalFile, ReadOptions, check_all_are_read, set_length};
+use crate::{
+    Client, Error,
+    plan::{InputSample, pipes},
+    repeats,
+};
+
+/// An input whose size is known, as far as it can be.
+pub(crate) struct MeasuredInput<'a> {
+    /// The files that this machine reads.
+    pub files: &'a [LocalFile],
+    /// What the notaries have found at its URLs, if it is they who read it.
+    pub imported: Option<Measured>,
+    /// Its files as a planner sees them.
+    pub samples: Vec<InputSample>,
+    urls: &'a [String],
+}
+
+impl<'a> MeasuredInput<'a> {
+    /// Finds an input's size, and gives the progress bar that length. It refuses a file that is named twice, and a checksum that
+    /// would not be compared.
+    pub async fn of(
+        InputSource { files, urls }: &'a InputSource,
+        client: &Client,
+        options: &ReadOptions,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Self> {
+        options.grouping.check()?;
+        let mut samples = Vec::from_iter(files.iter().map(|file| (file.bytes, file.head.clone())));
+        let imported = if urls.is_empty() { None } else { Some(client.measure(urls).await?) };
+        // The notaries have checked the files that URLs stand for.
+        let local_names = files.iter().map(|file| &file.file.name);
+        Submission::check_file_names(local_names.clone())?;
+        if !options.allow_repeats {
+            repeats::check_paths(files)?;
+            imported.iter().try_for_each(repeats::check_urls)?;
+        }
+        if let Some(found) = &imported {
+            if !options.stated.is_empty() {
+                client.require_release_9("hold a URL to the sheet's checksum").await?;
+            }
+            samples.push((Some(found.bytes), guess_head(&without_signature(&urls[0]))));
+            samples
+                .extend(found.files.iter().filter(|file| file.bytes.is_none()).map(|_| (None, Vec::new())));
+        }
+        set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
+        let input = Self { files, imported, samples, urls };
+        check_all_are_read(&options.stated, local_names.chain(input.remote_files().map(|file| &file.url)))?;
+        Ok(input)
+    }
+
+    fn remote_files(&self) -> impl Iterator<Item = &RemoteFile> {
+        self.imported.iter().flat_map(|found| &found.files)
+    }
+
+    /// Its URLs and what their servers have now, if it is imported.
+    pub fn version(&self) -> Option<(Vec<String>, Hash)> {
+        let version = self.imported.as_ref()?.version;
+        Some((self.urls.iter().map(|url| without_signature(url)).collect(), version))
+    }
+
+    pub fn file_list(&self) -> Result<FileList, Error> {
+        match &self.imported {
+            Some(found) => Ok(found.list),
+            None => Ok(Submission::file_list(self.files.iter().flat_map(LocalFile::names))?),
+        }
+    }
+
+    /// Each file's size, unless that is known only once it has been read.
+    pub fn sizes(&self) -> impl Iterator<Item = Option<u64>> {
+        self.files.iter().map(|file| file.bytes).chain(self.remote_files().map(|file| file.bytes))
+    }
+
+    /// Whether a transfer that breaks can look like a malformed file. A pipe just ends, and what streams from the store is checked
+    /// against its hash only at its end.
+    pub fn may_break_off(&self) -> bool {
+        pipes(&self.samples) > 0 || self.files.iter().any(LocalFile::is_streamed)
+    }
+
+    /// The size of the files that are text, compressed or not. The others may be BAM, which can be nearly all tags.
+    pub fn text_bytes(&self) -> u64 {
+        let if_text = |name: &str, head: &[u8], bytes: Option<u64>| bytes.filter(|_| !may_be_bam(name, head));
+        let local = self.files.iter().filter_map(|file| if_text(&file.file.name, &file.head, file.bytes));
+        let remote = self.remote_files().map(|file| (shown_name(&file.url), file.bytes));
+        local
+            .chain(remote.filter_map(|(name, bytes)| if_text(&name, &guess_head(&name), bytes)))
+            .fold(0, u64::saturating_add)
+    }
+}
+
+/// BAM begins as gzip does, but is not named as a compressed file is.
+fn may_be_bam(name: &str, head: &[u8]) -> bool {
+    let (stem, ending) = stem_and_ending(name);
+    head == [0x1f] && (ending.is_empty() || stem.as_encoded_bytes().ends_with(b".bam"))
+}
+
+/// Only the plan depends on this guess. The format itself is told by content.
+fn guess_head(url: &str) -> Vec<u8> {
+    match url.rsplit('.').next() {
+        Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2" | "tar" | "tgz" | "zip") => vec![0x1f],
+        Some("fa" | "fasta" | "fna") => vec![b'>'],
+        _ => Vec::new(),
+    }
+}
