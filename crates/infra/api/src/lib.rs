@@ -53,8 +53,8 @@ pub use publication::{
     Contributor, NewPublication, PublicFile, PublicResult, Published, PublishedAt, ResultLink,
 };
 pub use receipt::{
-    Ancestor, BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, ReceiptWithAncestors, RemainingRisk,
-    SignedReceipt, StageProof,
+    Ancestor, BadReceipt, Evidence, GridSignature, RECEIPT_FILE, Receipt, Receipt1, ReceiptWithAncestors,
+    RemainingRisk, SignedReceipt, StageProof,
 };
 pub use scrapers::{Scrapers, metrics_token};
 pub use status::{

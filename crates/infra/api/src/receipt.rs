@@ -223,6 +223,18 @@ pub struct SignedReceipt {
     /// The jobs whose results this one depends on, its parents first. They are signed too, and `risk` includes theirs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<Ancestor>,
+    /// The grid's signature.
+    #[serde(flatten)]
+    pub by: GridSignature,
+    /// The listing spelled out, so that a check can name the file at fault. Coordinators never see it, so
+    /// they leave this empty; it is signed through its hash.
+    #[schema(value_type = Vec<Object>)]
+    pub files: Vec<ResultFile>,
+}
+
+/// The grid's signature on a receipt, or on a study.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GridSignature {
     /// The public key that signed it.
     #[schema(value_type = String)]
     pub grid_key: NodeId,
@@ -233,10 +245,29 @@ pub struct SignedReceipt {
     #[serde(default, skip_serializing_if = "KeyChain::is_empty")]
     #[schema(value_type = Vec<Object>)]
     pub key_changes: KeyChain,
-    /// The listing spelled out, so that a check can name the file at fault. Coordinators never see it, so
-    /// they leave this empty; it is signed through its hash.
-    #[schema(value_type = Vec<Object>)]
-    pub files: Vec<ResultFile>,
+}
+
+impl GridSignature {
+    /// It has no `key_changes` yet.
+    pub(crate) fn of(body: impl Statement, grid: &SecretKey) -> Self {
+        Self { grid_key: grid.id(), signature: grid.sign(body).signature, key_changes: KeyChain::default() }
+    }
+
+    /// Returns `body`, if that is what was signed.
+    pub(crate) fn verify<S: Statement>(&self, body: S, pinned: Option<NodeId>) -> Result<S, BadReceipt> {
+        let (signer, key_changes) = (self.grid_key, &self.key_changes);
+        let signed = Signed { body, signer, signature: self.signature };
+        signed.verify(signer).map_err(|_| BadReceipt::Forged)?;
+        let first = key_changes.0.first().map_or(signer, |change| change.signer);
+        let is_whole = key_changes.up_to(signer) == *key_changes && key_changes.leads(first, signer);
+        match pinned {
+            _ if !is_whole => Err(BadReceipt::Forged),
+            Some(pinned) if !key_changes.leads(pinned, signer) => {
+                Err(BadReceipt::OtherGrid { signer, pinned })
+            }
+            _ => Ok(signed.body),
+        }
+    }
 }
 
 /// Why a receipt was rejected.
@@ -272,20 +303,15 @@ impl SignedReceipt {
 
     /// As [`sign`](Self::sign), for a job that may have read other jobs' results.
     pub fn sign_with_ancestors(receipt: Receipt, ancestors: Vec<Ancestor>, grid: &SecretKey) -> Self {
-        let signature = if ancestors.is_empty() {
-            grid.sign(receipt.clone()).signature
+        let by = if ancestors.is_empty() {
+            GridSignature::of(receipt.clone(), grid)
         } else {
-            grid.sign(ReceiptWithAncestors { receipt: receipt.clone(), ancestors: ancestors.clone() })
-                .signature
+            GridSignature::of(
+                ReceiptWithAncestors { receipt: receipt.clone(), ancestors: ancestors.clone() },
+                grid,
+            )
         };
-        Self {
-            receipt,
-            ancestors,
-            grid_key: grid.id(),
-            signature,
-            key_changes: KeyChain::default(),
-            files: Vec::new(),
-        }
+        Self { receipt, ancestors, by, files: Vec::new() }
     }
 
     /// Checks the signature, and the chain of key changes.
@@ -293,13 +319,11 @@ impl SignedReceipt {
     /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key accepts its
     /// own receipts and those of its successors, but not those of the keys before it.
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
-        let (signer, signature) = (self.grid_key, self.signature);
         let receipt = self.receipt.clone();
         if self.ancestors.is_empty() {
-            return check_signature(&Signed { body: receipt, signer, signature }, &self.key_changes, pinned);
+            return self.by.verify(receipt, pinned).map(drop);
         }
-        let body = ReceiptWithAncestors { receipt, ancestors: self.ancestors.clone() };
-        check_signature(&Signed { body, signer, signature }, &self.key_changes, pinned)
+        self.by.verify(ReceiptWithAncestors { receipt, ancestors: self.ancestors.clone() }, pinned).map(drop)
     }
 
     /// The contents of `receipt.json`.
@@ -327,22 +351,6 @@ impl SignedReceipt {
         let is_listed =
             listing.files() == signed.files && PieceRef::of(&listing.encode()) == signed.receipt.listing;
         if is_listed { Ok(signed) } else { Err(BadReceipt::Rewritten) }
-    }
-}
-
-pub(crate) fn check_signature<S: Statement>(
-    signed: &Signed<S>,
-    key_changes: &KeyChain,
-    pinned: Option<NodeId>,
-) -> Result<(), BadReceipt> {
-    let signer = signed.signer;
-    signed.verify(signer).map_err(|_| BadReceipt::Forged)?;
-    let first = key_changes.0.first().map_or(signer, |change| change.signer);
-    let is_whole = key_changes.up_to(signer) == *key_changes && key_changes.leads(first, signer);
-    match pinned {
-        _ if !is_whole => Err(BadReceipt::Forged),
-        Some(pinned) if !key_changes.leads(pinned, signer) => Err(BadReceipt::OtherGrid { signer, pinned }),
-        _ => Ok(()),
     }
 }
 

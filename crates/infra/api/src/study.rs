@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt::Write, path::PathBuf};
 
-use assay_commitment::{Hash, NodeId, SecretKey, Signed, Statement};
+use assay_commitment::{Hash, NodeId, SecretKey, Statement};
 use assay_dataflow::{DatasetName, JobId};
 use assay_program::InputSummary;
 use assay_protocol::KeyChain;
@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     BadReceipt,
-    receipt::{canonical, check_signature, decode_canonical},
+    receipt::{GridSignature, canonical, decode_canonical},
 };
 
 /// A study's address: 16 hexadecimal digits, like a job's id.
@@ -121,29 +121,24 @@ pub struct SignedStudy {
     /// What is signed.
     #[serde(flatten)]
     pub manifest: StudyManifest,
-    /// The public key that signed it.
-    #[schema(value_type = String)]
-    pub grid_key: NodeId,
-    /// The two halves of the Ed25519 signature.
-    #[schema(value_type = Vec<String>)]
-    pub signature: [Hash; 2],
-    /// How `grid_key` follows from the grid's earlier keys, for those who have pinned one of them.
-    #[serde(default, skip_serializing_if = "KeyChain::is_empty")]
-    #[schema(value_type = Vec<Object>)]
-    pub key_changes: KeyChain,
+    /// The grid's signature.
+    #[serde(flatten)]
+    pub by: GridSignature,
 }
 
 impl SignedStudy {
     /// Signs with the grid's key, which `key_changes` has or leads to.
     pub fn sign(manifest: StudyManifest, grid: &SecretKey, key_changes: &KeyChain) -> Self {
-        let Signed { body: manifest, signer: grid_key, signature } = grid.sign(manifest);
-        Self { manifest, grid_key, signature, key_changes: key_changes.up_to(grid_key) }
+        let by = GridSignature {
+            key_changes: key_changes.up_to(grid.id()),
+            ..GridSignature::of(manifest.clone(), grid)
+        };
+        Self { manifest, by }
     }
 
     /// As [`SignedReceipt::verify`](crate::SignedReceipt::verify).
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
-        let signed = Signed { body: self.manifest.clone(), signer: self.grid_key, signature: self.signature };
-        check_signature(&signed, &self.key_changes, pinned)
+        self.by.verify(self.manifest.clone(), pinned).map(drop)
     }
 
     /// The contents of `study.json`.

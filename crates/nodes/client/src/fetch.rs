@@ -70,7 +70,7 @@ impl Client {
             staging::finish_killed_fetch(out, &signed)
                 .with_context(|| format!("cannot write to {}", out.display()))?;
             let (present, absent) = match verify_part(out, pinned) {
-                Ok((present, absent)) if present.signature == signed.signature => (present, absent),
+                Ok((present, absent)) if present.by.signature == signed.by.signature => (present, absent),
                 _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
             };
             let mut lacking = selection.apply(&present.files)?.to_vec();

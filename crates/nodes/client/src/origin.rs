@@ -228,7 +228,7 @@ impl MergeInput {
         };
         let receipt = signed.receipt;
         let params = Params::from_json(&receipt.program.params)?;
-        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key };
+        let said = ParentReceipt { job: receipt.job, grid_key: signed.by.grid_key };
         let ancestry = Ancestry {
             risk: Some(receipt.shown_risk()),
             ..Ancestry::counted(params).of_files(receipt.inputs)

@@ -125,7 +125,7 @@ pub(crate) fn finish_killed_fetch(out: &Path, signed: &SignedReceipt) -> io::Res
     // The receipt is written when all files are there, and moved last.
     let receipt = fs::read(dir.join(RECEIPT_FILE)).ok();
     let receipt = receipt.and_then(|bytes| SignedReceipt::decode(&bytes, None).ok());
-    if let Some(staged) = receipt.filter(|staged| staged.signature == signed.signature) {
+    if let Some(staged) = receipt.filter(|staged| staged.by.signature == signed.by.signature) {
         let was_moved = |name: &OsString| {
             staged.files.iter().any(|file| Path::new(&file.path).starts_with(name))
                 && !dir.join(name).exists()

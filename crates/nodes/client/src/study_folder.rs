@@ -51,7 +51,8 @@ pub fn verify_study(
 ) -> anyhow::Result<VerifiedStudy> {
     let signed = read_study(dir, pinned)?;
     // A fetch may span a rotation of the grid's key. But no other grid may vouch for a sample.
-    let grid = pinned.or(signed.key_changes.0.first().map(|change| change.signer)).unwrap_or(signed.grid_key);
+    let grid =
+        pinned.or(signed.by.key_changes.0.first().map(|change| change.signer)).unwrap_or(signed.by.grid_key);
     if let Some(added) = unlisted_samples(dir, &signed)?.first() {
         bail!("{} is not part of the study", added.display());
     }

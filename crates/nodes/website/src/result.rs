@@ -14,7 +14,7 @@ pub struct ResultContents(PublicResult);
 
 impl ResultContents {
     /// `signed` must have its `files`.
-    pub fn of(SignedReceipt { receipt, ancestors, grid_key, files, .. }: &SignedReceipt) -> Self {
+    pub fn of(SignedReceipt { receipt, ancestors, by, files, .. }: &SignedReceipt) -> Self {
         // Summaries are at the top of a result's folder, and must not be crowded out by thousands of shards.
         let shown =
             files.iter().k_smallest_relaxed_by_key(ROWS_MAX, |file| (file.path.contains('/'), &file.path));
@@ -24,7 +24,7 @@ impl ResultContents {
             description: String::new(),
             published_at: 0,
             root: receipt.root,
-            grid_key: *grid_key,
+            grid_key: by.grid_key,
             program: receipt.program.name.clone(),
             params: numeric_params(&receipt.program),
             stages: receipt.stages.clone(),

@@ -48,6 +48,8 @@ static GENUINE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
             convictions: Vec::new(),
             program: pipeline.program,
         };
-        SignedReceipt { key_changes, files, ..SignedReceipt::sign(receipt, key(number)) }.encode()
+        let mut signed = SignedReceipt { files, ..SignedReceipt::sign(receipt, key(number)) };
+        signed.by.key_changes = key_changes;
+        signed.encode()
     })
 });

@@ -7,8 +7,7 @@ use assay_protocol::{Commitment, KeyChain};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BadReceipt, Evidence, Receipt, RemainingRisk, SignedReceipt, StageProof, check_signature,
-    decode_canonical,
+    BadReceipt, Evidence, GridSignature, Receipt, RemainingRisk, SignedReceipt, StageProof, decode_canonical,
 };
 
 /// What a grid of release 0.2.0 signed. Unlike a [`Receipt`], it has no checksums of files, and names accounts.
@@ -63,16 +62,9 @@ struct ReceiptFile {
 /// Checks the encoding and the signature, and converts the receipt.
 pub(super) fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<SignedReceipt, BadReceipt> {
     let ReceiptFile { receipt, grid_key, signature, key_changes, files } = decode_canonical(bytes)?;
-    let signed = Signed { body: receipt, signer: grid_key, signature };
-    check_signature(&signed, &key_changes, pinned)?;
-    Ok(SignedReceipt {
-        receipt: signed.body.into(),
-        ancestors: Vec::new(),
-        grid_key,
-        signature,
-        key_changes,
-        files,
-    })
+    let by = GridSignature { grid_key, signature, key_changes };
+    let receipt = by.verify(receipt, pinned)?;
+    Ok(SignedReceipt { receipt: receipt.into(), ancestors: Vec::new(), by, files })
 }
 
 impl From<Receipt1> for Receipt {

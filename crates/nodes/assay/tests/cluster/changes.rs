@@ -253,7 +253,7 @@ fn a_pinned_key_accepts_its_successors_and_no_predecessor() {
     assert_eq!(keys.map(|key| accepts(&after, key)), [true, true, true]);
     assert_eq!(keys.map(|key| accepts(&before, key)), [true, false, false]);
     let (old, new) = (receipt_in(&before), receipt_in(&after));
-    assert_eq!((new.receipt, new.grid_key), (old.receipt, third_key));
+    assert_eq!((new.receipt, new.by.grid_key), (old.receipt, third_key));
 
     // The invitations are from the days of the first key.
     for name in cluster.names(Role::Worker) {

@@ -191,7 +191,7 @@ fn no_receipt_is_signed_with_a_retired_key() {
     change_without_the_first_coordinator(&mut cluster, &rotation(Secret::SigningKey));
     let result = crate::fetch(&cluster, job);
     let receipt = assay_api::SignedReceipt::decode(&fs::read(result.join("receipt.json")).unwrap(), None);
-    assert_eq!(receipt.unwrap().grid_key, cluster.roster().grid_key);
+    assert_eq!(receipt.unwrap().by.grid_key, cluster.roster().grid_key);
 }
 
 #[test]

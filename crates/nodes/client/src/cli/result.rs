@@ -104,7 +104,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
     }
     let signed = &verified.receipt;
     warn_if_unpinned(pinned);
-    let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.grid_key);
+    let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.by.grid_key);
     let verdict = json!({
         "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.shown_risk(),
         "ancestors": signed.ancestors,

@@ -7,8 +7,9 @@ use std::{
 
 use assay_api::{
     Account, Activity, ApprovedRequest, ClusterStatus, Conviction, DroppedRuns, Evidence, Explanation, Fleet,
-    FleetReach, HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState,
-    OnlineWorker, PendingRequest, RemainingRisk, Room, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    FleetReach, GridSignature, HeldBack, InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth,
+    NodeState, OnlineWorker, PendingRequest, RemainingRisk, Room, SignedReceipt, StoreHealth, TokenInfo,
+    numeric_params,
 };
 use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
@@ -214,7 +215,7 @@ const UNCHECKED_INPUTS: &str = "The files' names, sizes and checksums are the su
 /// What `result verify` prints. It names the program and the risk, since a user's pipeline can write files that look
 /// like any other program's.
 pub fn receipt(verified: &Verified) -> String {
-    let SignedReceipt { receipt, ancestors, grid_key, .. } = &verified.receipt;
+    let SignedReceipt { receipt, ancestors, by: GridSignature { grid_key, .. }, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
     let program_files = receipt
         .program_files

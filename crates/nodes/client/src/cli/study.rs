@@ -301,7 +301,7 @@ pub(super) fn verify(dir: &Path, only: &Selection, pin: &GridKeyArgs, output: Pr
         eprintln!("warning: {path:?} is not part of the study, and was not checked");
     }
     warn_if_unpinned(pinned);
-    let (study, grid_key) = (&verified.signed.manifest, verified.signed.grid_key);
+    let (study, grid_key) = (&verified.signed.manifest, verified.signed.by.grid_key);
     show::warn_of_lacking(study);
     let verdict = json!({
         "id": study.id, "name": study.name, "version": study.version, "checksum": study.checksum(),

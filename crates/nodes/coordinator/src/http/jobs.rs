@@ -127,10 +127,10 @@ pub async fn receipt(
 pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<SignedReceipt, Problem> {
     let (root, listing) = result(job)?;
     let (receipt, ancestors) = report::receipt(ledger, job, root, listing);
-    let signed =
+    let mut signed =
         SignedReceipt::sign_with_ancestors(receipt, ancestors, crate::rotation::signing_key(shared)?);
-    let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
-    Ok(SignedReceipt { key_changes, ..signed })
+    signed.by.key_changes = shared.config.roster.changes.key_changes.up_to(signed.by.grid_key);
+    Ok(signed)
 }
 
 /// Get a capability to download a finalized job's result from the notaries.

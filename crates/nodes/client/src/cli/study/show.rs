@@ -82,7 +82,7 @@ pub fn verified(VerifiedStudy { signed, is_complete, .. }: &VerifiedStudy) -> St
         study.checksum(),
         params(&study.params),
         count(study.lacking.len() as u64, "sample"),
-        signed.grid_key
+        signed.by.grid_key
     )
 }
 

@@ -79,12 +79,12 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(text): Pat
 #[utoipa::path(get, path = "/v1/public/studies/{id}", tag = "public", security(()), operation_id = "public_study",
     params(("id" = String, Path)), responses((status = OK, body = PublicStudy)))]
 pub async fn describe(State(shared): Api, Path(text): Path<String>) -> Result<impl IntoResponse, Problem> {
-    let describe = |SignedStudy { manifest, grid_key, .. }, publication: &StudyPublication| PublicStudy {
+    let describe = |SignedStudy { manifest, by }, publication: &StudyPublication| PublicStudy {
         checksum: manifest.checksum(),
         id: manifest.id,
         name: manifest.name,
         version: manifest.version,
-        grid_key,
+        grid_key: by.grid_key,
         page: page(publication),
     };
     let study = with_manifest(shared, text, describe).await?;
