@@ -95,7 +95,7 @@ The result agrees with an independent count: the total of 376,968,320,206 k-mers
 - **It had 2,126 mappers and 3,840 reducers,** although `--input-size` was given. [The new widths](../widths.md) should have made about a sixth as many pieces. [One of the two causes](../widths.md#a-declared-size) is mended since.
 - About 3,500 outputs were made again in two bursts, around 1,350 and 1,660 s, while few mappers ran. [They were reducers and their graph tasks](#the-two-bursts).
 - The notary with the small disk was full from 15 s after its restart, and was still given work. It gave up 144 attempts.
-- An interrupted `job fetch --only` began again from nothing. Every fetch did, since it cleared its hidden folder. It now keeps the files there that have the right hash, so only those that were under way come again.
+- An interrupted `job fetch --only` began again from nothing. Every fetch did, since it cleared its hidden folder. It now keeps the files there that have the right hash, so only those that were under way come again. After a cut at 56 of 85 MB on a line of 200 Mbit/s, the rest took 1.5 s, and not 3.6.
 
 ### Why the close stays as it is
 We had read the 170 s as the notaries' reading, and then the last mappers. The job's profile shows that the two overlapped. Seconds count from the acknowledgement.
