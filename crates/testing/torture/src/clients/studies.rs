@@ -19,6 +19,9 @@ use crate::{
     record::{BySample, Phase, RecordedEvent, Recovery, Reply, StudyLook},
 };
 
+/// The grid may forget the status of a deleted job once 1,000 more of its owner's are deleted, and the checker would call it lost.
+const DELETED_JOBS_MAX: usize = 900;
+
 pub struct Studies {
     token: String,
     samples: Samples,
@@ -26,6 +29,7 @@ pub struct Studies {
     /// While a restore may undo what this client does, it deletes no study, and notes none for the final check.
     pub may_be_forgotten: Cell<bool>,
     noted: RefCell<Vec<Version>>,
+    deleted_jobs: Cell<usize>,
 }
 
 /// A study's name, perhaps with a version, and the places of its samples. A deleted one has none.
@@ -46,6 +50,7 @@ impl Studies {
             rng: rng.into(),
             may_be_forgotten: false.into(),
             noted: RefCell::default(),
+            deleted_jobs: Cell::default(),
         })
     }
 }
@@ -64,7 +69,7 @@ impl Clients<'_> {
 
     /// `None` if a job fails or is denied, which the checker reports.
     async fn make_study(&self, rng: &mut StdRng) -> Option<Vec<Version>> {
-        let Studies { token, samples, may_be_forgotten, .. } = &self.studies;
+        let Studies { token, samples, may_be_forgotten, deleted_jobs, .. } = &self.studies;
         let study = format!("study-{}", self.grid.record.now());
         let mut places = Vec::from_iter(0..samples.all.len());
         places.shuffle(rng);
@@ -87,12 +92,13 @@ impl Clients<'_> {
         let mut newest = Version { name: study, samples: Some(places) };
         self.look_at(&newest, self.any_coordinator(rng)).await;
         self.look_at(&earlier, self.any_coordinator(rng)).await;
-        if rng.random() || may_be_forgotten.get() {
+        if rng.random() || may_be_forgotten.get() || deleted_jobs.get() >= DELETED_JOBS_MAX {
             return Some(vec![earlier, newest]);
         }
 
         let via = self.any_coordinator(rng);
         until(|| self.grid.delete_study(token, via, &newest.name)).await;
+        deleted_jobs.set(deleted_jobs.get() + jobs.len());
         jobs.into_iter().for_each(|job| self.grid.record.note(RecordedEvent::Deleted { job }));
         newest.samples = None;
         self.look_at(&newest, self.any_coordinator(rng)).await;
