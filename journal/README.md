@@ -280,6 +280,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 |---|---|
 | [wrong-guesses](wrong-guesses.md) | The four wrong guesses that steered whole releases. |
 | [torture](torture.md) | Holding the grid to its promises from outside. |
+| [torture-of-new-paths](torture-of-new-paths.md) | Studies, grouped parts, copies of input and slow notaries under random faults. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |
 | [admitted-holes](admitted-holes.md) | Judging each hole that the threat model admitted. |
 | [admitted-faults](admitted-faults.md) | Every fault that our documents once admitted, and how it ended. |
