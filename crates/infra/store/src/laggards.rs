@@ -1,7 +1,7 @@
 //! Finding a notary that is far slower than the others, so that it costs no more than a dead one.
 //!
 //! Each notary times its writes to the others, and theirs to it. One that takes many times as long as like writes have taken meanwhile
-//! *lags*, and the notary complains to the other end. A notary [withdraws](Withdrawal::Slow) while two complain of it. They then write to it last, as
+//! *lags*, and the notary complains to the other end. A notary [withdraws](Withdrawal::Slow) while two, or more in a large grid, complain of it. They then write to it last, as
 //! to a silent one. Its copies still count, and are still read. If all are slow, none lags. `journal/slow-notaries.md` has the
 //! measurements.
 
@@ -21,6 +21,8 @@ use crate::{
 pub(crate) const LAG_FACTOR: u32 = 4;
 /// With one, the fault could be the writer's, or in the path between the two.
 const COMPLAINANTS_MIN: usize = 2;
+/// Among hundreds of writers, some two always have a write that lags by chance. So it also takes this share of them.
+const COMPLAINANTS_ONE_IN: usize = 16;
 
 /// A notary that is slow only to send misses no write, so nothing shows when it has recovered. It stays away for this many times its lag.
 const SENDER_ABSENCE_FACTOR: u32 = 20;
@@ -215,7 +217,8 @@ impl Store {
     pub(crate) fn slowness(&self) -> Option<Withdrawal> {
         let complaints = self.peers.iter().filter_map(|peer| *peer.presence.complained_at.lock().unwrap());
         let standing = complaints.filter(|at| at.elapsed() < COMPLAINT_LASTS).count();
-        (standing >= COMPLAINANTS_MIN && self.can_do_without(|it| it.presence.is_slow(), false))
+        let enough = COMPLAINANTS_MIN.max(self.peers.len() / COMPLAINANTS_ONE_IN);
+        (standing >= enough && self.can_do_without(|it| it.presence.is_slow(), false))
             .then_some(Withdrawal::Slow)
     }
 }

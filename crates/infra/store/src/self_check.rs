@@ -24,6 +24,7 @@ use tokio::{
 use crate::{
     Store,
     params::{DISK_PROBE_EVERY, HUNG, HUNG_ALONE, QUICK_SYNC, SELF_CHECK_EVERY},
+    peer::PeerStore,
 };
 
 /// Why a notary has withdrawn.
@@ -216,6 +217,13 @@ impl Store {
         self.peers.iter().filter(|peer| peer.presence.is_suspect()).map(|peer| peer.id()).collect()
     }
 
+    /// Those of them whose pings do not come here either.
+    pub fn unheard(&self) -> Vec<NodeId> {
+        let unheard =
+            self.peers.iter().filter(|peer| peer.presence.is_suspect() && !peer.presence.reaches_us());
+        unheard.map(|peer| peer.id()).collect()
+    }
+
     /// Whether too few others reach this notary, and are reached by it, for it to be on a side that can save.
     pub fn is_unreached(&self) -> bool {
         let linked =
@@ -231,16 +239,21 @@ impl Store {
         // Those that have given way already are no help, or we would stay at work alone among them.
         let ours = heard.iter().filter(|peer| !peer.presence.is_undialled.load(Relaxed));
         let ours = ours.map(|peer| peer.id()).chain([self.me]).collect();
-        // One whose pings still come is behind a firewall. Clients may not reach it either, so it is the one to give way.
-        let theirs = missed.iter().filter(|peer| online.contains(&peer.id()) && !peer.presence.reaches_us());
-        let theirs = theirs.map(|peer| peer.id()).collect();
-        let shut_out = self.peers.iter().filter(|peer| peer.presence.is_one_way()).map(|peer| peer.id());
-        let shut_out = shut_out.filter(|id| online.contains(id) && !draining.contains(id));
+        let is_at_work =
+            |peer: &&&Arc<PeerStore>| online.contains(&peer.id()) && !draining.contains(&peer.id());
+        let (calling, theirs): (Vec<_>, Vec<_>) =
+            missed.iter().filter(is_at_work).partition(|peer| peer.presence.reaches_us());
+        let theirs = theirs.iter().map(|peer: &&&Arc<PeerStore>| peer.id()).collect();
+        let (one_way, linked): (Vec<_>, Vec<_>) = heard.iter().partition(|peer| peer.presence.is_one_way());
+        let shut_out = one_way.into_iter().filter(is_at_work).count();
         let quorum = self.quorum_without(draining);
-        *self.split.lock().unwrap() = if shut_out.count() >= quorum {
+        // If only one side can connect to the other, that other is behind a firewall. Clients may not reach it either, so it gives way.
+        // But a few starved notaries also fail to connect, and the work of all the others would keep them starved.
+        *self.split.lock().unwrap() = if shut_out >= quorum && !is_far_more(1 + linked.len(), shut_out) {
             Some(Withdrawal::Undialled)
         } else {
-            is_outnumbered(ours, theirs, draining, quorum).then_some(Withdrawal::Outnumbered)
+            (is_far_more(calling.len(), 1 + heard.len()) || is_outnumbered(ours, theirs, draining, quorum))
+                .then_some(Withdrawal::Outnumbered)
         };
         self.has_looked_for_split.fetch_or(heard.iter().all(|peer| peer.presence.has_answered()), Relaxed);
     }
@@ -311,6 +324,11 @@ impl Store {
     }
 }
 
+/// Whether a side of so many notaries must go on, whichever of the two is at fault.
+fn is_far_more(side: usize, other: usize) -> bool {
+    side > 4 * other
+}
+
 /// Draining notaries take no new objects, so they count for neither side. Of two equal sides, that with the lowest id goes on.
 fn is_outnumbered(
     mut ours: Vec<NodeId>,
@@ -360,6 +378,34 @@ mod tests {
         assert_eq!([verdict(&ids[..5], &[]), verdict(&ids, &ids[5..])], [None, None]);
         store.peers[4].presence.pinged_us();
         assert_eq!(verdict(&ids, &[]), None);
+    }
+
+    /// Two starved notaries of 324 once made all the others withdraw.
+    #[tokio::test(start_paused = true)]
+    async fn many_notaries_do_not_give_way_to_a_few_that_cannot_dial_them() {
+        let keys: Vec<_> = (0..20).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
+        let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
+        let expected = [(3, None, Some(Withdrawal::Outnumbered)), (4, Some(Withdrawal::Undialled), None)];
+        for (few, of_the_many, of_the_few) in expected {
+            let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let is_of_the_few = |peer: &&Arc<PeerStore>| ids[..few].contains(&peer.id());
+
+            let store = Store::on_disks(dirs[0].path(), &keys[19], &peers).unwrap();
+            for peer in store.peers.iter().filter(is_of_the_few) {
+                (0..crate::presence::ONE_WAY_AFTER_PINGS).for_each(|_| peer.presence.answered_our_ping());
+            }
+            store.note_online(&ids, &[]);
+            assert_eq!(*store.split.lock().unwrap(), of_the_many);
+
+            let store = Store::on_disks(dirs[1].path(), &keys[0], &peers).unwrap();
+            let many = Vec::from_iter(store.peers.iter().filter(|peer| !is_of_the_few(peer)));
+            let watching = futures::future::join_all(many.iter().map(|peer| store.ping_as_needed(peer)));
+            tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
+            many.iter().for_each(|peer| peer.presence.pinged_us());
+            store.note_online(&ids, &[]);
+            assert_eq!(*store.split.lock().unwrap(), of_the_few);
+        }
     }
 
     #[tokio::test(start_paused = true)]

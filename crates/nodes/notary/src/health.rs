@@ -119,8 +119,8 @@ impl Notary {
                 // Notaries whose ports are closed, or that are each alone, have sessions too, but make no other side.
                 online.retain(|notary| !unreached.contains(notary));
                 // So have frozen ones, until their leases end.
-                let missed = self.store.missed();
-                online.retain(|notary| !missed.contains(notary) || across.contains(notary));
+                let unheard = self.store.unheard();
+                online.retain(|notary| !unheard.contains(notary) || across.contains(notary));
                 self.store.note_online(&online, &draining);
             }
         }
