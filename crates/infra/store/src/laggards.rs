@@ -90,6 +90,10 @@ impl WriteTimes {
         Some((began.max(times.last_silent.unwrap_or(began)), bytes))
     }
 
+    fn has_finished_within(&self, time: Duration) -> bool {
+        self.0.lock().unwrap().finished.values().any(|(ended, _)| ended.elapsed() < time)
+    }
+
     /// How long so many bytes would take, if a write of at least a quarter of that has ended since `since`.
     fn expected(&self, bytes: u64, since: Instant) -> Option<Duration> {
         let times = self.0.lock().unwrap();
@@ -182,7 +186,24 @@ impl Store {
 
     fn lag_of(&self, peer: &PeerStore) -> Option<(Complaint, Duration)> {
         let taking = self.lag_in(peer, |it| &it.write_times).map(|lag| (Complaint::Taking, lag));
-        taking.or(self.lag_in(peer, |it| &it.arrival_times).map(|lag| (Complaint::Sending, lag)))
+        let sending =
+            self.lag_in(peer, |it| &it.arrival_times).filter(|&lag| !self.is_intake_slow(peer, lag));
+        taking.or(sending.map(|lag| (Complaint::Sending, lag)))
+    }
+
+    /// Whether most others that have sent anything during this `lag` have a write that has taken half as long. A slow line lets a few
+    /// writes through and stalls the rest, so those that have finished would make each stalled sender look like a laggard.
+    fn is_intake_slow(&self, peer: &PeerStore, lag: Duration) -> bool {
+        let (mut stalled, mut flowing) = (0, 0);
+        for other in self.peers.iter().filter(|other| other.id() != peer.id()) {
+            let times = &other.arrival_times;
+            if times.oldest(other.is_silent()).is_some_and(|(began, _)| began.elapsed() > lag / 2) {
+                stalled += 1;
+            } else if times.has_finished_within(lag) {
+                flowing += 1;
+            }
+        }
+        stalled > flowing
     }
 
     /// How long the oldest write in one direction has taken, if that lags. Copies within the site are not compared with those that leave it.

@@ -72,8 +72,8 @@ pub struct World {
     pub pings: Mutex<BTreeSet<(NodeId, usize)>>,
     /// Who cannot connect to whom.
     pub blocked: Mutex<BTreeSet<(NodeId, usize)>>,
-    /// Whose requests arrive at once, and their objects never.
-    pub slow_senders: Mutex<BTreeSet<NodeId>>,
+    /// From whom to whom requests arrive at once, and their objects never.
+    pub stalled_writes: Mutex<BTreeSet<(NodeId, usize)>>,
     /// The requests that have reached frozen nodes. Their bodies are not read.
     pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
@@ -129,7 +129,7 @@ impl World {
     }
 
     async fn route(self: Arc<Self>, at: usize, caller: Caller, mut request: Request) -> Response {
-        if request.method() == "PUT" && self.slow_senders.lock().unwrap().contains(&caller.id) {
+        if request.method() == "PUT" && self.stalled_writes.lock().unwrap().contains(&(caller.id, at)) {
             request = request.map(|body| Body::from_stream(stream::pending().chain(body.into_data_stream())));
         }
         self.requests.fetch_add(1, Relaxed);

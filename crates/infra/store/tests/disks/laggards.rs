@@ -124,13 +124,37 @@ async fn a_notary_that_is_slow_to_list_keeps_no_other_unready_and_nothing_is_con
 #[tokio::test]
 async fn a_notary_that_is_slow_only_to_send_withdraws() {
     let (cluster, part) = (maintained(3), piece(u64::MAX, 20_000));
-    cluster.world.slow_senders.lock().unwrap().insert(cluster.ids[2]);
+    cluster.world.stalled_writes.lock().unwrap().extend((0..3).map(|to| (cluster.ids[2], to)));
     tokio::select! {
         () = keep_writing(&cluster) => {}
         saved = cluster.node(2).save(JOB, Kind::Result, &part) => panic!("it never withdrew: {saved:?}"),
         () = until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)) => {}
     }
     assert!((0..2).all(|at| cluster.node(at).withdrawal().is_none()));
+}
+
+/// The first two take in only each other's writes.
+#[tokio::test]
+async fn notaries_that_are_slow_to_take_in_blame_no_sender() {
+    let cluster = maintained(7);
+    let paths = (2..7).flat_map(|from| [(cluster.ids[from], 0), (cluster.ids[from], 1)]);
+    cluster.world.stalled_writes.lock().unwrap().extend(paths);
+    let saves = join_all((0..100).map(async |seed| {
+        _ = cluster
+            .node(2 + seed as usize % 5)
+            .save(JOB, Kind::Result, &piece(u64::MAX - seed, 20_000))
+            .await;
+    }));
+    let watching = async {
+        for _ in 0..120 {
+            assert!((2..7).all(|at| cluster.node(at).withdrawal() != Some(Withdrawal::Slow)));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = watching => {}
+        _ = async { tokio::join!(saves, keep_writing(&cluster)) } => unreachable!(),
+    }
 }
 
 #[tokio::test]
