@@ -45,6 +45,8 @@ Fewer places protect little more, and leave the link idle for slower lines. A wo
 
 **A notary should be told at most nine tenths of its link.** The fifth row needs no places at all, and in the third no number of them stops the losses, unless it leaves the link idle.
 
+On a whole grid, 30 workers of 0.8.0 on lines of 10 Mbit/s ran 60 mappers from two notaries that shared 12 Mbit/s. The job took 96 s twice before, and 95 s twice with places. The notaries sent 38 MB each time, and no attempt was given up.
+
 ## What it costs
 - Readers that all take under 2 Mbit/s from each notary no longer fill the link.
 - An attempt that stalls wastes a place for 2 s, and twice before its later requests count as slow. The last row's 100 thus cost the run 14% of its bytes, before the measured time, and with six places all of them. Each needs a task of that job.

@@ -76,6 +76,24 @@ The finished code ran once more, with four grids at once on eight shared cores. 
 
 The last costs 16 s, and cost 18 s in the longer job at the top. Most of it comes after the upload.
 
+## Slow receivers blamed healthy senders
+An independent check cut the inbound lines of five notaries of eight to 0.8 Mbit/s during an upload. A healthy one then withdrew, in three runs of three. A full line lets a few writes through and stalls the rest, and a write was compared only with those that had finished.
+
+So a notary now complains of no sender while **most others that have lately sent to it have a write that has taken half as long.** We logged every complaint in four such runs, one with six slow lines, and in four with one slow sender. Then we tried each rule on those logs.
+
+| A notary makes no complaint of a sender if | False complaints | Seconds in which two blamed one healthy notary | True complaints |
+|---|--:|--:|--:|
+| (before) | 497 | 65 | 826 |
+| two complain of it itself | 246 | 6 | 826 |
+| one complains of it | 159 | 2 | 826 |
+| most other senders' writes have taken a quarter as long | 26 | 0 | 805 |
+| **most have taken half as long** | **30** | **0** | **826** |
+
+Our first guess was the second row. But of five slow notaries only three may be left out, so nobody complains of the rest.
+
+In four further runs with the new rule no healthy notary withdrew, and in two with a slow sender that one withdrew as soon as before. The first proves little: none withdrew in our own runs of the old rule either, probably since a busy notary ignores complaints. A test of the store fails without the rule, four times in four.
+If most notaries are slow only to send, none of them now withdraws, as when all are slow.
+
 ## A slow list kept the others unready
 On 40 real notaries, one was cut to 5 Mbit/s while another lost power. Then 24 said "checking which copies it lacks", and one of them added that another had not answered within 30 s.
 A notary that restarts makes all others survey their disks, and a survey waited for the list of every notary that was not silent.

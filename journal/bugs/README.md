@@ -191,6 +191,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [cut-off-notary-shows-as-ready](cut-off-notary-shows-as-ready.md) | A notary that workers could not reach showed as ready, and made jobs several times slower |
 | [damaged-copy-streamed-as-input](damaged-copy-streamed-as-input.md) | One damaged copy of a result was read as input |
 | [damaged-stamp-looks-newer](damaged-stamp-looks-newer.md) | A damaged `FORMAT` file passed for a later release's |
+| [downloads-crowd-out-sessions](downloads-crowd-out-sessions.md) | Thousands of downloads crowded the sessions off a site's link |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
 | [finalizes-without-its-files](finalizes-without-its-files.md) | A job was finalized although some of its files were gone, and its input was then deleted |
@@ -223,6 +224,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
+| [slow-receivers-blame-senders](slow-receivers-blame-senders.md) | Notaries that were slow to take in copies made a healthy one withdraw |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [stale-loss-believed](stale-loss-believed.md) | A part that had been sent again was still called lost, and `job close` waited in silence |
