@@ -138,6 +138,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [dead-disk-limits-bucket](dead-disk-limits-bucket.md) | A dead notary's disk limits a bucket |
 | [disputed-seal-keeps-hope-of-room](disputed-seal-keeps-hope-of-room.md) | A notary's run waited for ever for the room of the seal that it was to settle |
 | [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
+| [early-work-blocks-uploads](early-work-blocks-uploads.md) | An open upload's early work kept other uploads' parts from the store |
 | [empty-jobs-fill-store-in-backup](empty-jobs-fill-store-in-backup.md) | During a backup, jobs that wrote nothing filled the store |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
 | [estimate-fails-job-on-shrunken-disk](estimate-fails-job-on-shrunken-disk.md) | An estimate can fail a job on a disk that has shrunk a little |

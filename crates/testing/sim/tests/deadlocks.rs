@@ -100,3 +100,9 @@ fn every_acknowledged_job_ends_on_small_and_unequal_disks() {
     assert!(outcomes.iter().any(|it| it.finalized > 1) && outcomes.iter().any(|it| it.failed > 0));
     assert!(outcomes.iter().any(|it| it.had_passes));
 }
+
+/// The notary runs mappers of an upload that is then left open, and their outputs take the room that was granted to others' parts.
+#[test]
+fn an_open_uploads_early_work_keeps_no_other_upload_from_the_store() {
+    assert!(Trial::of_seed(2888).harsher().run().finalized > 0);
+}

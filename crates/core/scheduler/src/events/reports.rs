@@ -69,7 +69,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::GaveUp { attempt, error } => outcomes::gave_up(state, ledger, runner, attempt, error),
         Report::NoRoom { attempt, upload_bytes } => outcomes::no_room(state, runner, attempt, upload_bytes),
-        Report::StoreFull { job, bytes } => eviction::make_room(state, ledger, runner, job, bytes),
+        Report::StoreFull { job, bytes } => eviction::on_full_store(state, ledger, runner, job, bytes),
         Report::Progress(reports) => {
             for Progress { attempt, missing } in reports {
                 if state.attempts.get(&attempt).is_some_and(|it| it.runner == runner) {

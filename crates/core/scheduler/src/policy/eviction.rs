@@ -35,6 +35,14 @@ pub(crate) fn next_victim(state: &State, writer: JobId, runner: &RunnerState) ->
     later.min_by_key(|&(job, bytes)| Reverse((state.place(job).class, bytes, state.place(job))))
 }
 
+/// Of the jobs that have begun during their uploads and hold outputs on this disk, the one that takes most of it.
+pub(crate) fn largest_early_job(state: &State, runner: &RunnerState) -> Option<JobId> {
+    let early = runner
+        .bytes_by_job()
+        .filter(|&(job, _)| state.early_jobs.contains_key(&job) && runner.holds_any_of(job));
+    early.max_by_key(|&(_, bytes)| bytes).map(|(job, _)| job)
+}
+
 /// Whether a job will free its room in time. One that waits out an outage may not, so others go on as if it had ended.
 pub(crate) fn is_worth_waiting_for(state: &State, job: JobId) -> bool {
     state.jobs[&job].outage.as_ref().is_none_or(|outage| {

@@ -184,6 +184,19 @@ pub(crate) fn make_room(state: &mut State, ledger: &Ledger, runner: NodeId, writ
     }
 }
 
+/// A notary has had no room to store something of the job's that has its grant.
+pub(crate) fn on_full_store(state: &mut State, ledger: &Ledger, notary: NodeId, writer: JobId, bytes: u64) {
+    make_room(state, ledger, notary, writer, bytes);
+    // An upload that is not being worked on has no place in the order. It waits for acknowledged jobs, since those end, and not for early ones.
+    if !state.jobs.contains_key(&writer)
+        && ledger.upload(writer).is_some()
+        && let Some(disk) = state.fleet.get(notary).filter(|disk| disk.cleared_at < state.now)
+        && let Some(victim) = eviction::largest_early_job(state, disk)
+    {
+        evict(state, notary, victim);
+    }
+}
+
 /// Ends a job's attempts on one runner, and has that delete all that it holds for the job.
 pub(crate) fn evict(state: &mut State, runner: NodeId, job: JobId) {
     let mut lost = Vec::new();
