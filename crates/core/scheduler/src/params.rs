@@ -16,7 +16,7 @@ const fn millis(millis: u64) -> Duration {
 // How far workers are believed. Many rules rest on these.
 
 /// Up to one in this many workers may be hostile. So that share of what readers report is not believed, and that share of a stage
-/// can be redone or rescued at once.
+/// can be redone or rescued at once. A stage's *last* tasks, which get rivals sooner, are as many.
 pub const HOSTILE_ONE_IN: u32 = 16;
 /// A figure that only workers vouch for counts as at most this many times a trusted one: an account's workers, their cores and their
 /// disks against the fleet's median, and a line's rate against a notary's timing of it.
@@ -59,8 +59,6 @@ pub const IDLE_CORE_PRICE: f64 = 0.1;
 pub const EVIDENCE_SHARE: f64 = 0.1;
 /// A holder that is this many times slower than another holder of an output has no say in whether that is copied.
 pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
-/// So many of the workers that have lately served a notary well are remembered, for repairs (`policy::redo::withheld`).
-pub const PROVEN_SENDERS_MAX: usize = 512;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
 /// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds. One that held a
@@ -189,7 +187,7 @@ pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
 pub const OVERCOMMIT_FOR_REPAIR: u32 = 8;
 pub const OVERCOMMIT_FOR_LOCALITY: u32 = 64;
 /// A task is placed by comparing the `CANDIDATES_MAX` least busy workers that have room. At most `SCANNED_MAX`
-/// workers are looked at to find them.
+/// workers are looked at to find them, and as many are remembered for having served a notary well (`policy::redo::withheld`).
 pub const CANDIDATES_MAX: usize = 64;
 pub const SCANNED_MAX: usize = 1024;
 /// A task whose bytes take less than this to send goes to the least busy worker, without comparing uplinks.
@@ -198,8 +196,6 @@ pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
 pub const QUOTA_SLACK: f64 = 1.5;
 /// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
-/// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.
-pub const RESCUED_ONE_IN: u32 = 8;
 /// Copies that a worker could do without take at most one part in this many of its free disk, and go when no more of the disk is free.
 pub const SPARE_DISK_ONE_IN: u64 = 4;
 /// A piece this small costs less than the request for it, so reducers wait until they can ask for dozens at once.

@@ -11,7 +11,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::estimate;
 use crate::{
     params::{
-        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN, SPECULATION_MARGIN,
+        DOWNLINK_WIDTH, HOSTILE_ONE_IN, REDUCER_WINDOW_MIN, SHUFFLE_WORKERS_MIN, SPECULATION_MARGIN,
         TINY_PIECE_BYTES,
     },
     state::{SlotPool, State},
@@ -125,7 +125,7 @@ pub(crate) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> 
     job.pipeline.shuffled_from(stage)?;
     let (tasks, counts, soft) =
         (job.pipeline.stage(stage).tasks, job.counts(stage), state.stage(job.id, stage));
-    let few = tasks / RESCUED_ONE_IN;
+    let few = tasks / HOSTILE_ONE_IN;
     if soft.queued > 0 || tasks - counts.current > few || counts.adjudicated + soft.adjudicating >= few {
         return None;
     }

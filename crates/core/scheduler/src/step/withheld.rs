@@ -6,7 +6,7 @@ use assay_protocol::{AttemptId, AttemptKind};
 
 use super::attempts;
 use crate::{
-    params::PROVEN_SENDERS_MAX,
+    params::SCANNED_MAX,
     policy::{redo::withheld, seals},
     state::{AttemptState, State},
 };
@@ -66,7 +66,7 @@ pub(crate) fn note_outcome(state: &mut State, job: &Job, id: AttemptId) {
     if served.rate.get().is_some_and(|usual| rate >= usual / 2) {
         served.senders.push_back(sender);
     }
-    if served.senders.len() > PROVEN_SENDERS_MAX {
+    if served.senders.len() > SCANNED_MAX {
         served.senders.pop_front();
     }
 }
