@@ -144,6 +144,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
+| [one-sequence-of-rescues](one-sequence-of-rescues.md) | What the two guards share, which tunables were merged, and the rules that could not be removed. |
 | [standstills](standstills.md) | Noticing that a job has stopped moving, and making it move. |
 | [stall-search](stall-search.md) | Letting a machine look for the next way to hold up a job, and tests that replayed a seed but could not fail. |
 | [withheld-outputs](withheld-outputs.md) | Giving up on workers that keep their outputs from the notaries. |
