@@ -22,8 +22,8 @@ They also choose a notary differently. The backstop draws one, so that no measur
 | How much larger than expected an honest size may be | 3 | `CREDIBLE_SIZE_FACTOR` |
 | How much slower than expected is worth redoing | 3 | `SPECULATION_MARGIN` |
 | The least time before anything is overdue | 4 | `OVERDUE_MIN` |
-| Nine pairs, such as the two units of the note's clocks | 18 | 9 |
-| Numbers that follow from others, such as the pages of inventories from the limit on tasks | 7 | Worked out where they are used |
+| Ten pairs, such as the two units of the note's clocks | 20 | 10 |
+| Numbers that follow from others, such as the pages of inventories from the limit on tasks | 6 | Worked out where they are used |
 | The limit on a guess's doublings, beside the limit on the guess | 1 | Deleted |
 
 Four values changed. A stage's last reducers are a sixteenth, and were an eighth. The leader remembers 1,024 good senders (512), and lets 6,666 pages wait (6,000). A guess at a tiny task's time can double up to six hours (1.7).
