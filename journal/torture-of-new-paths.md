@@ -11,7 +11,7 @@
 |---|---|---|
 | Grouped parts | Most uploads were grouped, uncounted. Only workers' copies were damaged. | Counted. After one period in five, a notary's copy of a dataset's parts is damaged, the other holder is down for up to 6 s, and the dataset is counted. |
 | Packed witnesses | Never. We had guessed that slow lines were enough, but it also takes a bucket so large that it is cut. | A client counts the reads of `lab reads --busiest-bucket`. |
-| Workers' copies of the input | Uncounted, and no way to limit the notaries' link | Counted, and `--notary-link` limits it. To our surprise, default runs make some copies too. |
+| Workers' copies of the input | Uncounted, and no way to limit the notaries' link | Counted, and `--notary-link` limits it. The input must be large too: at 4 Mbit/s the usual jobs made 4 copies in four periods, and at 3 Mbit/s jobs of 16 Mbases made over 100 in two. Default runs make about 10 in each period. We did not trace why. |
 | Slow notaries | Only down, paused, cut off or lossy | One at a time gets 0.25 to 8 Mbit/s by `tc`, for 2 to 15 s, beside all other faults. |
 | Studies | None | A client makes, extends, searches, fetches and deletes them. Three in ten of its submissions are killed part-way. |
 | The simulator's seeds | Notaries of 1 Gbit/s, so no job kept copies | A further test has notaries of 0.5 Mbit/s, which slow to as little as a 50th. Workers drop, withhold and trickle their copies. 1,683 of 3,000 seeds made copies, and all passed. |

@@ -58,7 +58,7 @@ pub(crate) struct ClusterOptions {
     /// Slow links make small jobs last, so that faults find them in every stage
     #[arg(long, default_value = "40/10")]
     link: String,
-    /// The link of all notaries together. With about 4, it is so scarce that workers keep copies of the input
+    /// The link of all notaries together. With 3, --bases 16000000 and --clients 2, workers keep many copies of the input
     #[arg(long, value_name = "MBIT")]
     notary_link: Option<f64>,
     /// What each worker offers. With under a 50th of --bases, the largest jobs run in passes
