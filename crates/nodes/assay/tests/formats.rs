@@ -4,21 +4,21 @@
 //! can still be upgraded also has `grid.tar.gz`: the configuration and disks of the small grid that made the result,
 //! killed in the middle of its second job, with an invitation, a token, and what its API answered. Its keys guard nothing.
 //! From release 0.4.0 on, it also has an open upload whose mappers have begun, and a job that began so and is finalized.
-//! From 0.5.0 on there is `datasets.tar.gz` too, which `tests/formats/record-datasets` describes.
+//! From 0.5.0 on there is `datasets.tar.gz` too, and from 0.9.0 on `studies.tar.gz`. `tests/formats/record-datasets` describes both.
 
 #![cfg(feature = "lab")]
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     path::Path,
     process::{Command, Stdio},
     time::Duration,
 };
 
 use anyhow::Result;
-use assay_api::{Dataset, JobStatus, Receipt, Receipt1, ReceiptWithAncestors};
-use assay_commitment::Signed;
+use assay_api::{Dataset, JobStatus, Receipt, Receipt1, ReceiptWithAncestors, StudyManifest, StudyStatus};
+use assay_commitment::{Hash, Signed};
 use assay_dataflow::Listing;
 use assay_deploy::Node;
 use assay_lab::{Assay, Process, RunToEnd, waiting::until};
@@ -61,7 +61,7 @@ fn sessions_keep_their_released_format() {
 #[test]
 fn what_users_hold_keeps_its_released_format() {
     let published = Schema::default().with::<Receipt1>("receipt").with::<Listing>("listing");
-    published.check("results", VersionedBy::Format);
+    published.with::<StudyManifest>("study").check("results", VersionedBy::Format);
     Schema::default()
         .with::<Receipt>("receipt-2")
         .with::<ReceiptWithAncestors>("receipt-3")
@@ -129,7 +129,21 @@ fn the_backups_of_earlier_releases_are_restored() -> Result<()> {
 
 #[test]
 fn the_datasets_chains_and_uploads_of_each_release_are_whole_on_its_disks_and_in_its_backup() -> Result<()> {
-    let archives = recorded_releases().into_iter().map(|release| release.join("datasets.tar.gz"));
+    on_disks_and_backups("datasets.tar.gz", read_datasets_and_close_uploads)
+}
+
+#[test]
+fn the_studies_grouped_reads_and_scratch_files_of_each_release_go_on_from_its_disks_and_its_backup()
+-> Result<()> {
+    on_disks_and_backups("studies.tar.gz", |grid| {
+        finish_jobs_of_format_8(grid)?;
+        read_and_extend_study(grid)
+    })
+}
+
+/// Starts each release's grid that has this name, once on its disks and once from its backup.
+fn on_disks_and_backups(archive: &str, check: impl Fn(&mut Grid) -> Result<()>) -> Result<()> {
+    let archives = recorded_releases().into_iter().map(|release| release.join(archive));
     let archives = Vec::from_iter(archives.filter(|archive| archive.exists()));
     assert!(!archives.is_empty());
     for (archive, is_restored) in archives.iter().flat_map(|archive| [(archive, false), (archive, true)]) {
@@ -139,8 +153,79 @@ fn the_datasets_chains_and_uploads_of_each_release_are_whole_on_its_disks_and_in
             grid.run("restore --whole-grid --coordinator coordinator.toml --notary notary.toml backup.tar")?;
         }
         grid.start_trusted_nodes()?;
-        read_datasets_and_close_uploads(&mut grid)?;
+        check(&mut grid)?;
     }
+    Ok(())
+}
+
+fn finish_jobs_of_format_8(grid: &mut Grid) -> Result<()> {
+    assert!(
+        !grid.status("trimmed-again")?.phase.is_final() && !grid.status("reversed-again")?.phase.is_final()
+    );
+    grid.start("worker run --dir worker")?;
+    for job in ["grouped", "trimmed", "reversed"] {
+        grid.run(&format!("job fetch {job} --out {job}"))?;
+        assert_eq!(
+            grid.read(&format!("{job}/receipt.json"))?,
+            grid.read(&format!("results/{job}/receipt.json"))?
+        );
+    }
+    grid.run("job wait trimmed-again --timeout 5m")?;
+    assert_eq!(grid.status("trimmed-again")?.root, grid.status("trimmed")?.root);
+    grid.run("job wait reversed-again --timeout 5m")?;
+    grid.run("job fetch reversed-again --out reversed-again")?;
+    assert!(grid.read("reversed-again/out")?.chars().rev().eq(grid.read("2.fq")?.chars()));
+
+    let dataset = |job| anyhow::Ok(format!("dataset:{}", grid.status(job)?.dataset.expect("it was kept")));
+    let (grouped, trimmed) = (dataset("grouped")?, dataset("trimmed")?);
+    assert_eq!(grid.count(&grouped)?, grid.status("grouped")?.root);
+    assert_eq!(grid.count(&format!("--k 21 {grouped}"))?, grid.reference("--k 21 1.fq")?);
+    assert_eq!(grid.count(&format!("--trim-adapters --trim-tails {trimmed}"))?, grid.status("trimmed")?.root);
+    assert!(grid.count(&trimmed).unwrap_err().to_string().contains("trim"));
+
+    for upload in ["first-upload", "second-upload"] {
+        let upload = grid.read(upload)?;
+        grid.run(&format!("job add {upload} --source 1 2.fq"))?;
+        grid.run(&format!("job close {upload}"))?;
+        grid.run(&format!("job wait {upload} --timeout 5m"))?;
+        assert_eq!(grid.status(&upload)?.root, grid.reference("1.fq 2.fq")?);
+    }
+    Ok(())
+}
+
+/// Its first version has 1.fq as the sample "harbour". The second adds 2.fq to that, and another sample.
+fn read_and_extend_study(grid: &Grid) -> Result<()> {
+    let study: StudyStatus = grid.json("study status coast")?;
+    let page = study.summary.publication.expect("it was published");
+    assert_eq!((study.summary.version, page.versions, page.authors), (2, vec![1], vec!["A. Lee".into()]));
+    let reads = grid.read("1.fq")?;
+    let query = |study: &str| grid.run(&format!("result query {study} {}", reads.lines().nth(1).unwrap()));
+    let url = format!("http://{}/studies/{}", SocketAddr::from((HOST, COORDINATOR_PORT)), study.summary.id);
+    assert_eq!(query(&url)?, query("results/coast@1")?);
+    assert!(query(&format!("{url}@2")).is_err());
+
+    grid.run("lab reads --bases 20K --seed 4 --out 4.fq")?;
+    grid.write("may.csv", "sample,file\nharbour,4.fq\n".into())?;
+    grid.run("job submit --wait --name coast --samples may.csv")?;
+    let harbour = grid.json::<StudyStatus>("study status coast@3")?.samples.remove(0);
+    assert_eq!((harbour.root, &*harbour.fields["site"]), (grid.reference("1.fq 2.fq 4.fq")?, "north"));
+
+    for version in ["coast@1", "coast@2"] {
+        grid.run(&format!("result verify results/{version}"))?;
+        assert_eq!(query(&format!("study:{version}"))?, query(&format!("results/{version}"))?);
+        grid.run(&format!("study fetch {version} --out {version}"))?;
+        for file in ["study.json", "samples/harbour/receipt.json"] {
+            assert_eq!(
+                grid.read(&format!("{version}/{file}"))?,
+                grid.read(&format!("results/{version}/{file}"))?
+            );
+        }
+    }
+    grid.write(
+        "results/coast@2/study.json",
+        grid.read("results/coast@2/study.json")?.replace("south", "north"),
+    )?;
+    assert!(grid.run("result verify results/coast@2").is_err());
     Ok(())
 }
 
@@ -363,7 +448,7 @@ struct Grid {
 
 impl Grid {
     fn empty() -> Result<Self> {
-        let address = std::net::SocketAddr::from((HOST, LOCK_PORT));
+        let address = SocketAddr::from((HOST, LOCK_PORT));
         let _lock =
             until("another run of this test to end", TIMEOUT, || Ok(TcpListener::bind(address).ok()))?;
         Ok(Self { nodes: Vec::new(), dir: tempfile::tempdir()?, _lock })
@@ -407,7 +492,7 @@ impl Grid {
 
     fn command(&self, line: &str) -> Command {
         let mut command = assay().command(line.split_whitespace());
-        let api = format!("http://{}", std::net::SocketAddr::from((HOST, COORDINATOR_PORT)));
+        let api = format!("http://{}", SocketAddr::from((HOST, COORDINATOR_PORT)));
         command
             .current_dir(&self.dir)
             .env("ASSAY_API", api)
@@ -442,6 +527,17 @@ impl Grid {
 
     fn status(&self, job: &str) -> Result<JobStatus> {
         self.json(&format!("job status {job}"))
+    }
+
+    /// The root of a new k-mer job.
+    fn count(&self, args: &str) -> Result<Option<Hash>> {
+        Ok(self.json::<JobStatus>(&format!("job submit --wait {args}"))?.root)
+    }
+
+    fn reference(&self, args: &str) -> Result<Option<Hash>> {
+        let out = tempfile::tempdir()?;
+        let mut reference = self.command(&format!("reference --json {args} --out"));
+        Ok(Some(serde_json::from_value(reference.arg(out.path()).json::<Value>()?["root"].take())?))
     }
 
     fn read(&self, name: &str) -> Result<String> {
