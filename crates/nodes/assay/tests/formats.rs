@@ -176,10 +176,11 @@ fn finish_jobs_of_format_8(grid: &mut Grid) -> Result<()> {
     grid.run("job fetch reversed-again --out reversed-again")?;
     assert!(grid.read("reversed-again/out")?.chars().rev().eq(grid.read("2.fq")?.chars()));
 
+    grid.write("deep.fq", grid.read("1.fq")?.repeat(200))?;
     let dataset = |job| anyhow::Ok(format!("dataset:{}", grid.status(job)?.dataset.expect("it was kept")));
     let (grouped, trimmed) = (dataset("grouped")?, dataset("trimmed")?);
     assert_eq!(grid.count(&grouped)?, grid.status("grouped")?.root);
-    assert_eq!(grid.count(&format!("--k 21 {grouped}"))?, grid.reference("--k 21 1.fq")?);
+    assert_eq!(grid.count(&format!("--k 21 {grouped}"))?, grid.reference("--k 21 deep.fq")?);
     assert_eq!(grid.count(&format!("--trim-adapters --trim-tails {trimmed}"))?, grid.status("trimmed")?.root);
     assert!(grid.count(&trimmed).unwrap_err().to_string().contains("trim"));
 
@@ -188,7 +189,7 @@ fn finish_jobs_of_format_8(grid: &mut Grid) -> Result<()> {
         grid.run(&format!("job add {upload} --source 1 2.fq"))?;
         grid.run(&format!("job close {upload}"))?;
         grid.run(&format!("job wait {upload} --timeout 5m"))?;
-        assert_eq!(grid.status(&upload)?.root, grid.reference("1.fq 2.fq")?);
+        assert_eq!(grid.status(&upload)?.root, grid.reference("deep.fq 2.fq")?);
     }
     Ok(())
 }
@@ -341,9 +342,10 @@ fn resume(archive: &Path) -> Result<()> {
     );
     grid.run("job fetch first --out again")?;
     assert_eq!(grid.read("again/receipt.json")?, grid.read("result/receipt.json")?);
-    for (query, then) in QUERIES.iter().zip(grid.read("replies.jsonl")?.lines()) {
-        assert_has_every_field(&grid.json(query)?, &serde_json::from_str(then)?, query);
-    }
+    let replies = grid.read("replies.jsonl")?;
+    let (with_workers, others): (Vec<_>, Vec<_>) =
+        QUERIES.into_iter().zip(replies.lines()).partition(|&(query, _)| query == "cluster status");
+    grid.assert_still_answers(&others)?;
     if let Ok(root) = grid.read("early-root") {
         assert_eq!(grid.status("early")?.root.map(|root| root.to_string()), Some(root));
     }
@@ -366,7 +368,9 @@ fn resume(archive: &Path) -> Result<()> {
     }
     until("both workers to join", TIMEOUT, || {
         Ok((grid.json::<assay_api::ClusterStatus>("cluster status")?.fleet.workers == 2).then_some(()))
-    })
+    })?;
+    // It lists the workers' programs only while some are online, as one was when it was recorded.
+    grid.assert_still_answers(&with_workers)
 }
 
 fn record(release: &Path) -> Result<()> {
@@ -527,6 +531,13 @@ impl Grid {
 
     fn status(&self, job: &str) -> Result<JobStatus> {
         self.json(&format!("job status {job}"))
+    }
+
+    fn assert_still_answers(&self, replies: &[(&str, &str)]) -> Result<()> {
+        for (query, then) in replies {
+            assert_has_every_field(&self.json(query)?, &serde_json::from_str(then)?, query);
+        }
+        Ok(())
     }
 
     /// The root of a new k-mer job.
