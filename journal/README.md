@@ -326,6 +326,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
 | [check-of-studies](runs/check-of-studies.md) | An independent check of studies, sheets and trimming, also under faults. |
 | [check-of-pipelines](runs/check-of-pipelines.md) | An independent check of audits, scratch files, the seals and the store. |
+| [check-before-the-ninth-release](runs/check-before-the-ninth-release.md) | An independent check of the last day's changes, and every script of an earlier bug once more. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 
