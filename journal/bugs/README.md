@@ -934,6 +934,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [cut-witness-races](cut-witness-races.md) | The torture gave up on a cut that had held |
 | [eased-tests-of-reach-and-silence](eased-tests-of-reach-and-silence.md) | Tests of unreachable and silent workers proved less than they had |
 | [hedged-read-misses-rot](hedged-read-misses-rot.md) | A test of the store took every read for one of its own disk |
+| [long-cut-seems-to-leak](long-cut-seems-to-leak.md) | The torture gave up on a cut that had lasted 50 s |
 | [newcomers-trial](newcomers-trial.md) | Small surprises from a newcomer's trial |
 | [no-liar-was-asked](no-liar-was-asked.md) | A test of hostile holders reached none of them |
 | [notary-tests-share-ports](notary-tests-share-ports.md) | The notary's tests failed now and then |

@@ -18,7 +18,7 @@ use std::{
     env, fs,
     os::unix::process::CommandExt,
     process::{self, Stdio},
-    rc::Rc,
+    rc::{Rc, Weak},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -33,10 +33,14 @@ use crate::{
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
 const CAME_FROM: &str = "ASSAY_TORTURE_CAME_FROM";
 const UNSHARE: [&str; 4] = ["--net", "--mount", "sh", "-c"];
-/// The rule turns on the tracking of connections. The setting keeps that from giving up on one that lost many packets.
+/// The rule turns on the tracking of connections. The settings keep that from giving up on one that lost many packets, and from
+/// forgetting the marks of one that an end has closed, while a cut keeps that from the other end.
 const SET_UP: &str = "ip link set lo up \
     && nft 'table inet torture { chain tag { type filter hook output priority 0; ct state new; }; }' \
-    && echo 1 >/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal";
+    && echo 1 >/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal \
+    && echo 300 | tee /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close \
+        /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait \
+        /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_last_ack >/dev/null";
 const FIRST_TAG: u32 = 50_000;
 /// The halves of a connection's mark that hold the tag of the end that dialled, and of the end that answered.
 const DIALLER: u32 = 0x0000_ffff;
@@ -48,6 +52,8 @@ const PACKETS_TO_SHOW_LOSS: u64 = 100;
 pub struct Network {
     cuts: Cell<u64>,
     members: RefCell<Vec<Member>>,
+    /// For each cut that is in force, the ports that its witness may be watching.
+    watched: RefCell<Vec<Weak<[u16]>>>,
 }
 
 /// A node, as the network knows it.
@@ -74,6 +80,7 @@ pub struct PacketFilter {
     is_total: bool,
     /// For a cut that has no witness.
     must_drop: bool,
+    _watched: Rc<[u16]>,
 }
 
 impl Network {
@@ -96,7 +103,7 @@ impl Network {
     }
 
     fn here() -> Self {
-        Self { cuts: Cell::new(0), members: RefCell::default() }
+        Self { cuts: Cell::new(0), members: RefCell::default(), watched: RefCell::default() }
     }
 
     /// Gives a node its tag. Call it before the node first starts.
@@ -113,6 +120,7 @@ impl Network {
     pub async fn cut(&self, rules: &[DropRule]) -> Result<PacketFilter> {
         let table = format!("inet cut{}", self.cuts.replace(self.cuts.get() + 1));
         let sockets = self.sockets()?;
+        let _watched = self.reserve_ports(&sockets)?;
         let (mut dropping, mut witnessing) = (Vec::new(), Vec::new());
         // The first packet of a connection comes before its answerer has sent anything to be known by.
         for &tag in rules.iter().flat_map(|rule| rule.from.iter().chain(&rule.to)).collect::<BTreeSet<_>>() {
@@ -137,7 +145,12 @@ impl Network {
             }}"
         ))
         .await?;
-        Ok(PacketFilter { table, is_total: rules.iter().all(|rule| rule.percent == 100), must_drop: false })
+        Ok(PacketFilter {
+            table,
+            is_total: rules.iter().all(|rule| rule.percent == 100),
+            must_drop: false,
+            _watched,
+        })
     }
 
     /// Drops what other nodes send to the TCP ports on which this one listens. What it dials itself goes on working.
@@ -157,7 +170,21 @@ impl Network {
             }}"
         ))
         .await?;
-        Ok(PacketFilter { table, is_total: false, must_drop: true })
+        Ok(PacketFilter { table, is_total: false, must_drop: true, _watched: Rc::default() })
+    }
+
+    /// A witness knows a connection by its ports. If that ended during the cut, a client that got the same port would pass for a leak.
+    /// So the kernel hands out none of them while the result is held.
+    fn reserve_ports(&self, sockets: &Sockets) -> Result<Rc<[u16]>> {
+        let ports: Rc<[u16]> = sockets.connections(|_| true, |_| true).map(|(port, _)| port).collect();
+        let mut watched = self.watched.borrow_mut();
+        watched.retain(|ports| ports.strong_count() > 0);
+        watched.push(Rc::downgrade(&ports));
+        let all =
+            BTreeSet::from_iter(watched.iter().filter_map(Weak::upgrade).flat_map(|ports| ports.to_vec()));
+        let list = Vec::from_iter(all.iter().map(u16::to_string)).join(",");
+        fs::write("/proc/sys/net/ipv4/ip_local_reserved_ports", list + "\n")?;
+        Ok(ports)
     }
 
     fn sockets(&self) -> Result<Sockets> {

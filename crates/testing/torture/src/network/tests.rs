@@ -228,3 +228,42 @@ async fn a_slow_line_holds_back_what_its_node_sends_and_receives_and_nothing_els
         assert_eq!(carried >= BYTES as u64, is_slow, "{carried} bytes from {from} to {to}");
     }
 }
+
+impl Scene {
+    /// Cuts node 0 off, and resets its connections. Returns the port of one that it had dialled to node 1, and that node's end.
+    async fn isolate_and_reset(&mut self) -> (PacketFilter, u16, TcpStream) {
+        // A socket that is closed with a byte unread is gone at once.
+        let mut streams = self.nodes.iter().flat_map(|node| &node.streams).map(|(_, stream)| stream);
+        streams.try_for_each(|mut stream| stream.write_all(b"!")).unwrap();
+        let cut = self.network.cut(&[self.rule(&[0], &[]), self.rule(&[], &[0])]).await.unwrap();
+        for holder in &mut self._holders {
+            holder.kill().await.unwrap();
+        }
+        self.nodes[0].streams.clear();
+        let (_, far) = self.nodes[1].streams.remove(0);
+        (cut, far.peer_addr().unwrap().port(), far)
+    }
+}
+
+#[tokio::test]
+async fn a_client_cannot_take_the_ports_of_a_connection_that_ends_during_a_cut() {
+    let Some(mut scene) = Scene::new().await else { return };
+    let (cut, port, far) = scene.isolate_and_reset().await;
+    drop(far);
+    fs::write("/proc/sys/net/ipv4/ip_local_port_range", format!("{port} {port}")).unwrap();
+    if let Some((mut near, mut far)) = scene.nodes[3].dial(&scene.nodes[1], AGES) {
+        near.write_all(b"?").and_then(|()| far.write_all(b"!")).unwrap();
+    }
+    cut.heal().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cut_still_knows_a_connection_long_after_one_end_has_reset_it() {
+    /// By default, the kernel forgets it after ten seconds.
+    const LONG: Duration = Duration::from_secs(12);
+    let Some(mut scene) = Scene::new().await else { return };
+    let (cut, _, mut far) = scene.isolate_and_reset().await;
+    tokio::time::sleep(LONG).await;
+    far.write_all(b"!").unwrap();
+    cut.heal().await.unwrap();
+}
