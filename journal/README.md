@@ -329,6 +329,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [check-of-pipelines](runs/check-of-pipelines.md) | An independent check of audits, scratch files, the seals and the store. |
 | [check-before-the-ninth-release](runs/check-before-the-ninth-release.md) | An independent check of the last day's changes, and every script of an earlier bug once more. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
+| [promises-of-the-ninth-release](runs/promises-of-the-ninth-release.md) | An independent record of what clients got under load and faults, checked against each promise: no wrong answer, and two delays. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 
 ## Replaced designs
