@@ -84,6 +84,9 @@ struct Options {
     /// The input comes through pipes, whose size is not known
     #[arg(long)]
     pipes: bool,
+    /// Their size is declared
+    #[arg(long, requires = "pipes")]
+    declared: bool,
     /// No work begins before the upload has ended
     #[arg(long, conflicts_with = "pipes")]
     after_upload: bool,
@@ -250,7 +253,7 @@ impl Options {
         profile.upload_seconds_min = self.upload_seconds;
         if self.pipes {
             (profile.start, profile.job.parts) =
-                (Start::AsForPipes, profile.job.parts.max(8 * profile.job.stages[0].tasks));
+                (if self.declared { Start::AsDeclared } else { Start::AsForPipes }, profile.job.parts.max(8 * profile.job.stages[0].tasks));
         } else if self.after_upload {
             profile.start = Start::AfterUpload;
         }

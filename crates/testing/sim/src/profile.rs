@@ -118,6 +118,8 @@ pub enum Start {
     AsForFiles,
     /// During the upload, whose size has to be guessed. The job should have several parts for each mapper.
     AsForPipes,
+    /// The same, for pipes whose size was rightly declared.
+    AsDeclared,
     /// Once the job is acknowledged.
     AfterUpload,
 }
@@ -397,7 +399,7 @@ impl Profile {
                 (seconds_left <= plan::head_start_s(self.job.input_bytes, notaries, uplinks))
                     .then_some([unpacked_bytes / u64::from(mappers), unpacked_bytes])
             }
-            Start::AsForPipes => {
+            Start::AsForPipes | Start::AsDeclared => {
                 let elapsed =
                     Some(Duration::from_secs_f64(seconds)).filter(|&it| it >= plan::PIPE_WATCHED_FOR)?;
                 let (times, params, small) = (self.scaled_down, Params::default(), self.fleet());
@@ -409,7 +411,11 @@ impl Profile {
                 };
                 let widths = Overrides { reducers: Some(reducers * times), ..Overrides::default() };
                 let tallied = plan::draft_for_pipes(params, fleet, widths);
-                let size = InputSize::of_pipes(saved_bytes * u64::from(times), elapsed);
+                let (saved_bytes, bases) = (saved_bytes * u64::from(times), 4 * unpacked_bytes * u64::from(times));
+                let size = match self.start {
+                    Start::AsDeclared => InputSize::Declared { bases, saved_bytes },
+                    _ => InputSize::of_pipes(saved_bytes, elapsed),
+                };
                 let plan = plan::early(&tallied, params, fleet, widths, size)?;
                 Some([plan.split_bytes, plan.expected_bytes / u64::from(times)])
             }
