@@ -219,6 +219,11 @@ impl Job {
         }
     }
 
+    /// Whether its mappers began during its upload.
+    pub fn has_begun_early(&self) -> bool {
+        self.is_open() || self.mapped_early.is_some()
+    }
+
     fn append(
         &mut self,
         parts: Vec<PieceRef>,

@@ -53,6 +53,16 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     }
 }
 
+/// How many times as large as this mapper's the mean split is, if it is much larger. Splits grow during an upload, and the small ones run
+/// first in every pass. Taken as they are, their outputs would make the whole shuffle seem small.
+pub(crate) fn split_shortfall(job: &Job, id: TaskId) -> Option<f64> {
+    let is_early_mapper = job.has_begun_early() && id.stage == job.pipeline.input_stage();
+    let parts = job.splits.get(id.index).filter(|_| is_early_mapper)?;
+    let bytes = parts.iter().fold(1, |sum, part| part.bytes.saturating_add(sum));
+    let mean = job.input.bytes / u64::from(job.expected_tasks(id.stage));
+    (bytes < mean - mean / 4).then(|| mean as f64 / bytes as f64)
+}
+
 /// The share of a stage's output that a seal fetches. It restores the rest. Only outputs that were proven count, so a liar cannot lower it.
 pub(crate) fn share_fetched_by_seals(state: &State, job: &Job, stage: u8) -> f64 {
     let (all, restored) = state.stage(job.id, stage).sealed_bytes;
