@@ -457,6 +457,17 @@ impl State {
         self.fleet.update(attempt.runner, |it| it.reserved.inflow = it.reserved.inflow - before + inflow);
     }
 
+    /// Raises how much of its runner's disk an attempt counts for.
+    pub fn raise_disk(&mut self, id: AttemptId, bytes: u64) {
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.cost.disk < bytes) else { return };
+        let (job, before) = (attempt.job, std::mem::replace(&mut attempt.cost.disk, bytes));
+        self.fleet.update(attempt.runner, |runner| {
+            runner.refund(job, before);
+            runner.charge(job, bytes);
+            runner.reserved.disk += bytes - before;
+        });
+    }
+
     /// Takes in what an attempt says that it still lacks.
     pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };

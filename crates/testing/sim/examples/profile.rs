@@ -252,8 +252,10 @@ impl Options {
         profile = if self.rich { profile.with_rich_attackers() } else { profile };
         profile.upload_seconds_min = self.upload_seconds;
         if self.pipes {
-            (profile.start, profile.job.parts) =
-                (if self.declared { Start::AsDeclared } else { Start::AsForPipes }, profile.job.parts.max(8 * profile.job.stages[0].tasks));
+            (profile.start, profile.job.parts) = (
+                if self.declared { Start::AsDeclared } else { Start::AsForPipes },
+                profile.job.parts.max(8 * profile.job.stages[0].tasks),
+            );
         } else if self.after_upload {
             profile.start = Start::AfterUpload;
         }

@@ -411,7 +411,8 @@ impl Profile {
                 };
                 let widths = Overrides { reducers: Some(reducers * times), ..Overrides::default() };
                 let tallied = plan::draft_for_pipes(params, fleet, widths);
-                let (saved_bytes, bases) = (saved_bytes * u64::from(times), 4 * unpacked_bytes * u64::from(times));
+                let (saved_bytes, bases) =
+                    (saved_bytes * u64::from(times), 4 * unpacked_bytes * u64::from(times));
                 let size = match self.start {
                     Start::AsDeclared => InputSize::Declared { bases, saved_bytes },
                     _ => InputSize::of_pipes(saved_bytes, elapsed),

@@ -113,14 +113,7 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
         return Vec::new();
     }
     let on_worker = |worker: &RunnerState| {
-        let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
-        let is_waiting = |it: &&AttemptState| {
-            it.job == job.id
-                && job.pipeline.shuffled_from(it.task.stage) == Some(mappers)
-                && it.is_making()
-                && it.fetched.is_none()
-        };
-        let mut waiting: Vec<_> = attempts.filter(is_waiting).skip(1).collect();
+        let mut waiting: Vec<_> = waiting_reducers(state, job, mappers, worker).skip(1).collect();
         let (mut free_bytes, mut ended) = (worker.free_disk_bytes(), Vec::new());
         // The mapper's size is an estimate, and one that is tried in vain costs its whole input.
         while free_bytes < 2 * mapper_bytes
@@ -132,6 +125,21 @@ pub(crate) fn reducers_in_the_way(state: &State, job: &Job, mappers: u8) -> Vec<
         Some(ended).filter(|ended| !ended.is_empty() && free_bytes >= mapper_bytes)
     };
     workers.filter(is_full).filter_map(on_worker).take(queued.count()).flatten().collect()
+}
+
+/// The reducers on a worker that still collect these mappers' pieces, oldest first.
+pub(crate) fn waiting_reducers<'a>(
+    state: &'a State,
+    job: &'a Job,
+    mappers: u8,
+    worker: &'a RunnerState,
+) -> impl Iterator<Item = &'a AttemptState> {
+    worker.attempts.iter().map(|id| &state.attempts[id]).filter(move |it| {
+        it.job == job.id
+            && job.pipeline.shuffled_from(it.task.stage) == Some(mappers)
+            && it.is_making()
+            && it.fetched.is_none()
+    })
 }
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.

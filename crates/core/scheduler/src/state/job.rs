@@ -150,6 +150,8 @@ pub(crate) struct StageState {
     pub forwarded_bytes: RecentMedian<u64>,
     /// The bytes of its outputs whose joint seals this leader has seen hold, and those among them that the seals restored.
     pub sealed_bytes: (u64, u64),
+    /// If it reads across a shuffle, the room that one of its tasks was thought to need when its waiting attempts were last charged.
+    pub charged_disk_bytes: u64,
     /// If it reads across a shuffle, those of its tasks that are large.
     pub skew: Skew,
     /// If it feeds a shuffle, the large pieces of each output that this leader has seen made, by its worker's word.

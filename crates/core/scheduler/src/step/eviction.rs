@@ -7,7 +7,8 @@ use assay_protocol::{AttemptId, AttemptKind, FailureKind, ToRunner};
 
 use crate::{
     ProposalId,
-    policy::{eviction, full_notaries, needs::TaskNeeds, passes, retry, seals},
+    params::SPARE_DISK_ONE_IN,
+    policy::{estimate, eviction, full_notaries, needs::TaskNeeds, passes, retry, seals, shuffle},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
 };
 
@@ -103,13 +104,46 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
 /// Ends the reducers that keep their own mappers from running. They queue as first tries again.
 pub(super) fn make_room_for_mappers(state: &mut State, job: &Job) {
     for mappers in (0..job.stages.len() as u8).filter(|&stage| job.feeds_a_shuffle(stage)) {
+        charge_grown_reducers(state, job, mappers);
         for id in eviction::reducers_in_the_way(state, job, mappers) {
-            let task = state.attempts[&id].task;
-            state.end_attempt(id);
-            let soft = state.task_mut(job.id, task);
-            soft.was_tried = !soft.attempts.is_empty();
+            put_back(state, job, id);
         }
     }
+}
+
+/// A reducer that begins during an upload is charged for what the shuffle then seems to be. When that grows, it is charged anew, and
+/// those go that would not have been begun. Otherwise disks fill up while the leader still sees room on them.
+fn charge_grown_reducers(state: &mut State, job: &Job, mappers: u8) {
+    let Some(reducers) = job.pipeline.shuffled_to(mappers).filter(|_| job.has_begun_early()) else { return };
+    let usual_bytes = estimate::cost(state, job, TaskId::new(reducers, 0), AttemptKind::Produce).disk;
+    let charged_bytes = &mut state.stage_mut(job.id, reducers).charged_disk_bytes;
+    if usual_bytes <= *charged_bytes + *charged_bytes / SPARE_DISK_ONE_IN {
+        *charged_bytes = usual_bytes.min(*charged_bytes);
+        return;
+    }
+    *charged_bytes = usual_bytes;
+    let kept_bytes = shuffle::kept_for_mappers_bytes(state, job, reducers);
+    let workers = state.fleet.iter().filter(|it| !it.is_notary() && it.load(SlotPool::Wide) > 0);
+    for worker in Vec::from_iter(workers.map(RunnerState::id)) {
+        let runner = state.fleet.get(worker).expect("it was just listed");
+        let waiting = eviction::waiting_reducers(state, job, mappers, runner);
+        let charges = waiting.map(|it| (it.id, estimate::cost(state, job, it.task, it.kind).disk));
+        let charges = Vec::from_iter(charges);
+        charges.iter().for_each(|&(id, bytes)| state.raise_disk(id, bytes));
+        for &(youngest, _) in charges.iter().skip(1).rev() {
+            if state.fleet.get(worker).is_some_and(|it| !eviction::has_room(state, job, it, kept_bytes)) {
+                put_back(state, job, youngest);
+            }
+        }
+    }
+}
+
+/// Ends an attempt through no fault of its own, so that its task queues as a first try again.
+fn put_back(state: &mut State, job: &Job, id: AttemptId) {
+    let task = state.attempts[&id].task;
+    state.end_attempt(id);
+    let soft = state.task_mut(job.id, task);
+    soft.was_tried = !soft.attempts.is_empty();
 }
 
 /// Attempts on one disk tend to fail together, and the room that was made for the first may do for all.
