@@ -9,6 +9,7 @@ use assay_sim::{
     ATTACKS, Behaviour, JobModel, MachineModel, Sim, Timing,
     profile::{Liars, Profile, Start, tidewater_job},
 };
+use assay_tidewater::plan::Overrides;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -193,6 +194,33 @@ fn after_an_upload_as_long_as_the_job_at_most_half_of_that_time_is_left() {
     let alone = pilot.run(1).seconds;
     let run = Profile { start: Start::AsForFiles, upload_seconds_min: alone, ..pilot }.run(1);
     assert!(run.correct && run.seconds - run.upload_seconds <= 0.5 * alone, "{run:?} against {alone} s");
+}
+
+/// How often a write found its disk full, in a job whose splits grow during its upload, and whose shuffle takes several passes.
+fn full_disks_with_growing_splits(start: Start, bases: f64, disk_bytes: u64, upload_seconds_min: f64) -> u64 {
+    let widths = Overrides { mappers: Some(400), reducers: Some(200), graph_tasks: Some(200) };
+    let mut profile = Profile { workers: 16, ..Profile::terabyte() }.planned(bases, widths).calm();
+    (profile.notaries, profile.upload_cores, profile.job.parts) = (4, 80, profile.job.parts.max(3200));
+    (profile.worker.cores, profile.worker.disk_bytes) = (3, disk_bytes);
+    for machine in [&mut profile.worker, &mut profile.notary] {
+        (machine.down_mbit, machine.up_mbit) = (2000.0, 2000.0);
+    }
+    let run = Profile { start, upload_seconds_min, ..profile }.run(1);
+    assert!(run.correct);
+    run.full_disks
+}
+
+/// Their outputs once stood for all, and reducers took the room of the last mappers: 62 writes then found their disks full.
+#[test]
+fn the_small_first_splits_of_an_upload_do_not_make_its_shuffle_seem_small() {
+    assert_eq!(full_disks_with_growing_splits(Start::AsDeclared, 240e9, 6_000_000_000, 500.0), 0);
+}
+
+/// While reducers kept their first charge, over 500 writes found their disks full.
+#[test]
+fn reducers_that_began_early_are_charged_for_what_an_input_of_unknown_size_grows_to() {
+    let full_disks = full_disks_with_growing_splits(Start::AsForPipes, 120e9, 3_600_000_000, 100.0);
+    assert!(full_disks < 100, "{full_disks}");
 }
 
 /// A new draw would let the holder go on until it got an auditor of its choice.
