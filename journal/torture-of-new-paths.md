@@ -2,7 +2,7 @@
 
 - **Problem.** Release 0.9.0 added paths that [the torture](torture.md) and the simulator's random seeds did not take, or took with nobody counting. New paths have lacked old guards in every release so far.
 - **Decision.** Add them to every run, draw their random numbers from streams of their own, and count each in the summary.
-- **Result.** The first runs found no violation. The runs on the release's code are on its page in `runs/`.
+- **Result.** The short runs found no violation. The long ones found that [a notary which was briefly slow stays out](bugs/slow-notary-stays-out.md), and [two faults of the cuts](bugs/long-cut-seems-to-leak.md).
 - **Status.** Current.
 
 ## What was missing

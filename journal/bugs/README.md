@@ -235,6 +235,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [two-laggards-withdraw-in-step](two-laggards-withdraw-in-step.md) | Two slow notaries withdrew and returned together, every two seconds |
+| [slow-notary-stays-out](slow-notary-stays-out.md) | A notary that was slow for seconds stays out for as long as the grid is busy |
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
