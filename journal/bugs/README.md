@@ -216,6 +216,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [packed-surplus-is-never-shed](packed-surplus-is-never-shed.md) | Surplus copies in a pack were never shed from a well-filled disk |
 | [passing-read-error-called-loss](passing-read-error-called-loss.md) | A read error that had passed was called a loss for as long as anybody asked |
 | [passing-read-error-erases-pack](passing-read-error-erases-pack.md) | A read error that passed made a notary delete a good pack |
+| [read-ahead-blocks-link](read-ahead-blocks-link.md) | With `notary_link_mbit`, one download could stop all that a notary takes in for 30 s |
 | [read-error-called-loss](read-error-called-loss.md) | A read error that passed was called a loss |
 | [request-hangs-on-live-notary](request-hangs-on-live-notary.md) | A request could wait for ever on a notary that answered its probes |
 | [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |

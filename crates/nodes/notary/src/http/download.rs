@@ -19,6 +19,7 @@ use futures::{
     future::{self, BoxFuture},
     stream,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Downloading, NotaryApi, PieceInPath, Uploading, download_slots::DownloadSlot, invalid};
 use crate::{error::Error, notary::Notary};
@@ -141,6 +142,9 @@ pub(super) fn respond(
 }
 
 /// Reads a small file now, and leaves a large one to be opened when its turn comes.
+///
+/// The read has a task of its own, since nothing polls it while an earlier file is sent. If it stood still in the queue of the
+/// notary's link, so would all else that the notary takes in, which may include that earlier file.
 async fn prepare(
     notary: Arc<Notary>,
     job: JobId,
@@ -153,7 +157,11 @@ async fn prepare(
         }
         Ok(file)
     };
-    if name.bytes <= SMALL_BYTES_MAX { future::ready(opening.await).boxed() } else { opening.boxed() }
+    if name.bytes > SMALL_BYTES_MAX {
+        return opening.boxed();
+    }
+    let read = AbortOnDropHandle::new(tokio::spawn(opening)).await;
+    future::ready(read.unwrap_or_else(|failure| Err(Error::Local(failure.to_string())))).boxed()
 }
 
 /// A client may ask for any name, so a file that nobody has is lost only if the listing names it.

@@ -1,18 +1,20 @@
 //! What shares a notary's link, and what cannot block it.
 
 use std::{
-    io,
+    fs, io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use assay_api::notary::files_path;
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::TaskId;
 use assay_https::{Body, Client, Request, encode_frame};
-use assay_protocol::{AttemptKind, StorageState};
+use assay_protocol::{Access, AttemptKind, StorageState};
 use assay_runner::transfer::{REQUEST_QUEUED, STORE_TABLE_PATH};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
+use reqwest::Method;
 use tokio::io::AsyncReadExt;
 
 use crate::{
@@ -70,6 +72,27 @@ async fn notaries_with_a_limit_send_each_other_outputs_that_no_worker_holds() {
     let worker = grid.worker(None).await;
     grid.produce_stage(&worker, 0).await;
     finish(&mut grid, &worker, &[0, 1]).await;
+}
+
+/// Only the second notary has the files. The last small ones are still arriving at the first when the large one's turn comes.
+#[tokio::test]
+async fn files_that_are_read_ahead_do_not_block_the_link_for_an_earlier_one() {
+    let mut grid = Grid::plan(2).await;
+    grid.configs[0].link_mbit = Some(MBIT);
+    for at in 0..2 {
+        grid.start_notary(at).await.unwrap();
+    }
+    grid.submit(&parts(1, 100)).await;
+    let files = [parts(1, 30_000), parts(1, 100_000), parts(8, 60_000)].concat();
+    let names = Vec::from_iter(files.iter().map(|file| PieceRef::of(file)));
+    let folder = grid.configs[1].dir.join(format!("store/{}/result", grid.job));
+    fs::create_dir_all(&folder).unwrap();
+    for (name, file) in names.iter().zip(&files) {
+        fs::write(folder.join(name.hash.to_string()), file).unwrap();
+    }
+    let request = grid.request(0, Method::POST, &files_path(grid.job), Access::Download).json(&names);
+    let download = async { request.send().await?.error_for_status()?.bytes().await };
+    assert!(tokio::time::timeout(TIMEOUT, download).await.unwrap().unwrap() == files.concat());
 }
 
 /// Its link has 12 places. The readers give no credit, so each that begins keeps its place for two seconds.
