@@ -9,3 +9,5 @@ We stop it if nothing is saved, committed or proven for five minutes.
 ## 4 TB on the released code
 **Was that crawl bad luck at the edge between two passes and three, or has this release lost what an earlier one could do?** [That one ran 4 TB](twenty-terabytes.md#4-tb-on-disks-as-tight) on disks as tight, with no help. This is the same job on the same disks, with a killed leader besides.
 The root must be b786c95c. We predict 1,300 s and 80 core-hours, and stop it if nothing is saved, committed or proven for five minutes.
+
+**Do the mends hold on real machines?** This is a fifth of the second try: 35 workers of three cores and 23 GB, which can each begin twelve reducers. We predict 1,900 s and 100 core-hours, with no write that finds its disk full.
