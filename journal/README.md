@@ -310,7 +310,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [twenty-terabytes](runs/twenty-terabytes.md) | 1, 4 and 20 TB on real machines, and what each run broke. |
 | [first-users-terms](runs/first-users-terms.md) | A thousand workers behind a real limit of 1 Gbit/s, and how the first such run collapsed. |
-| [twenty-terabytes-unaided](runs/twenty-terabytes-unaided.md) | The same 20 TB again, on one build and with no help. |
+| [twenty-terabytes-unaided](runs/twenty-terabytes-unaided.md) | Two more tries of 20 TB that failed, in two new ways, and a fifth of it that ended. |
 | [the-links-last-tenth](runs/the-links-last-tenth.md) | The first user's job, simulated after the mends that real machines asked for. |
 | [trusted-share](runs/trusted-share.md) | Each step of the trusted side beside its limit. The aim of 0.75 is still missed. |
 | [fifth-release](runs/fifth-release.md) | 0.5.0 against 0.4.0, the checks that were made, and those that were not. |

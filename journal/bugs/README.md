@@ -112,6 +112,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
+| [small-splits-hide-the-shuffle](small-splits-hide-the-shuffle.md) | An upload's small first splits made its shuffle seem small |
 | [source-not-mapped-early](source-not-mapped-early.md) | A source's parts were sometimes not mapped until the close |
 | [spot-checks-hide-standstill](spot-checks-hide-standstill.md) | Spot checks hid a standstill when each PC could reach only one notary |
 | [standstill-evicts-honest-sender](standstill-evicts-honest-sender.md) | The rule of progress took an honest sender for a withholder |
@@ -195,6 +196,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [downloads-crowd-out-sessions](downloads-crowd-out-sessions.md) | Thousands of downloads crowded the sessions off a site's link |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [failed-compaction-keeps-surplus](failed-compaction-keeps-surplus.md) | A compaction that met a full disk is never tried again |
+| [few-notaries-make-all-withdraw](few-notaries-make-all-withdraw.md) | A few starved notaries made all the others withdraw |
 | [finalizes-without-its-files](finalizes-without-its-files.md) | A job was finalized although some of its files were gone, and its input was then deleted |
 | [firewalled-notaries-win](firewalled-notaries-win.md) | Healthy notaries withdrew in favour of those whose ports were closed |
 | [full-disk-empties-mounted-scratch](full-disk-empties-mounted-scratch.md) | One fix deleted the files that another had saved |
