@@ -54,7 +54,7 @@ fn the_commands_of_the_scientists_guide_run_a_whole_study() {
         bash.env("ASSAY_API", cluster.manifest().api.join(",")).env("ASSAY_TOKEN", &cluster.manifest().token);
         bash.succeed().unwrap_or_else(|error| panic!("{line}: {error}"))
     };
-    let study = GUIDE.split_once("## A study").unwrap().1;
+    let study = GUIDE.split_once("## A worked example").unwrap().1;
     let sheet = study.split("```").nth(1).unwrap().strip_prefix("csv\n").unwrap();
     fs::write(folder.path().join("april.csv"), sheet).unwrap();
     shell(
