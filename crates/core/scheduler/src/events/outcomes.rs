@@ -137,6 +137,8 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
         return;
     }
     let mapped = job.pipeline.shuffled_from(task.stage).and_then(|it| state.stage(job.id, it).all_committed);
+    let shortfall = estimate::split_shortfall(job, task);
+    let as_usual = |bytes: u64| shortfall.map_or(bytes, |times| (bytes as f64 * times) as u64);
     let (now, stage) = (state.now, state.stage_mut(job.id, task.stage));
     mapped.into_iter().for_each(|mapped| stage.lead_time.push(account, now - mapped.max(started)));
     stage.last_finished = Some(now);
@@ -149,11 +151,11 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     // A notary's run may have written witnesses that no worker's has.
     let is_usual = !job.task(task).adjudicated || stage.output_bytes.get().is_none();
     let Some(output) = output.filter(|_| is_usual) else { return };
-    stage.output_bytes.push(account, estimate::as_sample(job, task, output.bytes));
+    stage.output_bytes.push(account, as_usual(output.bytes));
     if let Some(table) = &output.table {
         let forwarded = table.0.iter().take(job.pipeline.consumers(task).len());
         let bytes = forwarded.fold(0, |sum, piece| piece.bytes.saturating_add(sum));
-        stage.forwarded_bytes.push(account, estimate::as_sample(job, task, bytes));
+        stage.forwarded_bytes.push(account, as_usual(bytes));
     }
 }
 

@@ -68,7 +68,7 @@ fn shared_bytes(state: &State, job: &Job, readers: &[(TaskId, u64)]) -> u64 {
     let requests = sum(readers.iter().map(|&(_, times)| times * producers.len() as u64));
     // Only the mappers of a shuffle report which pieces are large. Otherwise any one piece may be all of its output.
     let stage = producers[0].stage;
-    let read = if job.feeds_a_shuffle(stage) && usual_bytes(state, job, producers[0]).is_some() {
+    let read = if job.feeds_a_shuffle(stage) && usual_bytes(state, job, stage).is_some() {
         let pieces =
             sum(readers.iter().map(|&(task, times)| times * estimate::size_factor(state, job, task)));
         let even = whole.div_ceil(job.pipeline.consumers(producers[0]).len() as u64).saturating_mul(pieces);
@@ -99,7 +99,7 @@ fn most_runs(readers: &[(TaskId, u64)]) -> u64 {
 /// An output's size, unless that is one worker's word, and far beyond what enough others have made in its stage.
 fn believed_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     let is_vouched_for = job.task(id).signers.len() > 1 || job.task(id).proven || job.is_confirmed(id);
-    let most = usual_bytes(state, job, id).filter(|_| !is_vouched_for).map_or(u64::MAX, |usual| {
+    let most = usual_bytes(state, job, id.stage).filter(|_| !is_vouched_for).map_or(u64::MAX, |usual| {
         usual.saturating_mul(GROWTH_BELIEVED * estimate::size_factor(state, job, id)).max(HARMLESS_BYTES)
     });
     claimed_bytes(job, id).min(most)
@@ -109,10 +109,10 @@ fn claimed_bytes(job: &Job, id: TaskId) -> u64 {
     job.task(id).output.as_ref().map_or(0, |output| output.bytes)
 }
 
-/// The usual size of such an output, if this leader has seen those of enough accounts.
-fn usual_bytes(state: &State, job: &Job, id: TaskId) -> Option<u64> {
-    let is_trusted = state.stage(job.id, id.stage).output_bytes.accounts() >= SAMPLES_TRUSTED;
-    estimate::usual_output_bytes(state, job, id).filter(|_| is_trusted)
+/// The median size of a stage's outputs, if this leader has seen those of enough accounts.
+fn usual_bytes(state: &State, job: &Job, stage: u8) -> Option<u64> {
+    let sizes = &state.stage(job.id, stage).output_bytes;
+    sizes.get().filter(|_| sizes.accounts() >= SAMPLES_TRUSTED)
 }
 
 fn sum(bytes: impl Iterator<Item = u64>) -> u64 {

@@ -19,9 +19,6 @@ use crate::{
     throughput::{JobTraffic, StageTraffic},
 };
 
-/// Only a unit: any large size would do.
-const SAMPLED_SPLIT_BYTES: u64 = 1 << 30;
-
 /// An estimate as a time. Workers feed the estimates, so this is the only conversion: its result is safe to add and multiply.
 pub(crate) fn duration(seconds: f64) -> Duration {
     Duration::try_from_secs_f64(seconds.clamp(0.0, ESTIMATE_MAX.as_secs_f64())).unwrap_or_default()
@@ -49,56 +46,21 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     // Asking again would double the work for each earlier stage.
     let unpacked =
         if job.pipeline.producer_stage(stage).is_none() { unpacked_bytes(state, job, stage) } else { read };
-    match state.stage(job.id, stage).output_bytes.get().map(|it| of_mean_task(job, stage, it)) {
+    match state.stage(job.id, stage).output_bytes.get() {
         Some(median) => median.min(unpacked.saturating_mul(GROWTH_BELIEVED).max(OUTPUT_BYTES_BELIEVED)),
         None if job.pipeline.producer_stage(stage).is_none() => read.saturating_mul(GROWTH_ASSUMED),
         None => read / GROWTH_ASSUMED,
     }
 }
 
-/// The size of an output, as its stage's medians keep it.
-pub(crate) fn as_sample(job: &Job, id: TaskId, bytes: u64) -> u64 {
-    uneven_split_bytes(job, id).map_or(bytes, |split_bytes| rescaled(bytes, split_bytes, SAMPLED_SPLIT_BYTES))
-}
-
-/// What such a median means for the stage's mean task.
-fn of_mean_task(job: &Job, stage: u8, median: u64) -> u64 {
-    if has_uneven_splits(job, stage) {
-        rescaled(median, SAMPLED_SPLIT_BYTES, mean_split_bytes(job))
-    } else {
-        median
-    }
-}
-
-/// Raises what is usual for the mean task, if this one has a larger split.
-fn allowing_for_split(job: &Job, id: TaskId, bytes: u64) -> u64 {
-    uneven_split_bytes(job, id).map_or(bytes, |own| bytes.max(rescaled(bytes, mean_split_bytes(job), own)))
-}
-
-/// How large the median says that a task's output should be.
-pub(crate) fn usual_output_bytes(state: &State, job: &Job, id: TaskId) -> Option<u64> {
-    let median = state.stage(job.id, id.stage).output_bytes.get()?;
-    Some(allowing_for_split(job, id, of_mean_task(job, id.stage, median)))
-}
-
-fn uneven_split_bytes(job: &Job, id: TaskId) -> Option<u64> {
-    let parts = job.splits.get(id.index).filter(|_| has_uneven_splits(job, id.stage))?;
-    Some(parts.iter().fold(0, |sum, part| part.bytes.saturating_add(sum)))
-}
-
-fn mean_split_bytes(job: &Job) -> u64 {
-    job.input.bytes / u64::from(job.expected_tasks(job.pipeline.input_stage()))
-}
-
-/// Splits grow during an upload, and the small ones run first in every pass. Taken as they are, their outputs would make the
-/// whole shuffle seem small. So each counts as if its split had had [`SAMPLED_SPLIT_BYTES`].
-fn has_uneven_splits(job: &Job, stage: u8) -> bool {
-    job.has_begun_early() && stage == job.pipeline.input_stage()
-}
-
-fn rescaled(bytes: u64, from_split_bytes: u64, to_split_bytes: u64) -> u64 {
-    let bytes = u128::from(bytes) * u128::from(to_split_bytes) / u128::from(from_split_bytes.max(1));
-    bytes.try_into().unwrap_or(u64::MAX)
+/// How many times as large as this mapper's the mean split is, if it is much larger. Splits grow during an upload, and the small ones run
+/// first in every pass. Taken as they are, their outputs would make the whole shuffle seem small.
+pub(crate) fn split_shortfall(job: &Job, id: TaskId) -> Option<f64> {
+    let is_early_mapper = job.has_begun_early() && id.stage == job.pipeline.input_stage();
+    let parts = job.splits.get(id.index).filter(|_| is_early_mapper)?;
+    let bytes = parts.iter().fold(1, |sum, part| part.bytes.saturating_add(sum));
+    let mean = job.input.bytes / u64::from(job.expected_tasks(id.stage));
+    (bytes < mean - mean / 4).then(|| mean as f64 / bytes as f64)
 }
 
 /// The share of a stage's output that a seal fetches. It restores the rest. Only outputs that were proven count, so a liar cannot lower it.
@@ -118,8 +80,7 @@ pub(crate) fn note_sealed(state: &mut State, job: &Job, id: TaskId) {
 
 /// What the next stage reads of a task's output. The rest is result files, and witnesses for seals.
 fn forwarded_bytes(state: &State, job: &Job, stage: u8) -> u64 {
-    let median = state.stage(job.id, stage).forwarded_bytes.get();
-    output_bytes(state, job, stage).min(median.map_or(u64::MAX, |it| of_mean_task(job, stage, it)))
+    output_bytes(state, job, stage).min(state.stage(job.id, stage).forwarded_bytes.get().unwrap_or(u64::MAX))
 }
 
 /// What one task of a stage keeps of that, in the present pass.
@@ -156,15 +117,13 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     } else {
         share_of_input
     };
-    claimed.min(
-        allowing_for_split(job, id, usual).saturating_mul(CREDIBLE_SIZE_FACTOR * size_factor(state, job, id)),
-    )
+    claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR * size_factor(state, job, id)))
 }
 
 /// What a copy of a task's logged output is taken to weigh. Its size is its first signer's word, and must not make the disk of a
 /// worker who restores it seem full.
 pub(crate) fn held_bytes(state: &State, job: &Job, id: TaskId) -> Option<u64> {
-    let usual = usual_output_bytes(state, job, id).filter(|_| job.feeds_a_shuffle(id.stage));
+    let usual = state.stage(job.id, id.stage).output_bytes.get().filter(|_| job.feeds_a_shuffle(id.stage));
     let credible = usual.map_or(u64::MAX, |usual| usual.saturating_mul(CREDIBLE_SIZE_FACTOR));
     Some(job.task(id).output.as_ref()?.bytes.min(credible))
 }

@@ -145,7 +145,6 @@ pub(crate) struct StageState {
     pub finishers_started: RecentMedian<Duration>,
     /// When the last of them finished.
     pub last_finished: Option<Duration>,
-    /// Its outputs' sizes, as [`estimate::as_sample`](crate::policy::estimate::as_sample) gives them.
     pub output_bytes: RecentMedian<u64>,
     /// The part of those that the next stage reads. The ledger has the sizes of pieces only for tasks that write few.
     pub forwarded_bytes: RecentMedian<u64>,
