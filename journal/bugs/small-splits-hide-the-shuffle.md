@@ -24,4 +24,18 @@ These are simulated, with two seeds each. A cell has the seconds, the times that
 
 The first fix is enough for a declared size, and does nothing without one. The second was not tried alone.
 
-**Still open:** with no declared size, such a job sends its input three to five times as often as with one. We take it that each growth of the estimate narrows the pass again, but have not traced that.
+## What is left, and a better fix that is not in
+With no declared size, such a job still sends its input three times as often as with one. And an independent check found a price of the first fix on small real jobs. Outputs stay scaled to the mean split of their time, and the close lowers that mean. So a pass was narrowed for nothing, and 1,617 mappers ran again in place of 1,036.
+
+Keeping each output as a *ratio* to its split removes the cause of both. That is the commit "Keep an early job's outputs as ratios to their splits", which the next one takes back:
+
+| Size; disk, GB | With ratios |
+|---|---|
+| Declared; 23 | 1,848, 1,762; 3.1, 3.1; 0, 0 |
+| Declared; 32 | 1,539, 1,603; 2.1, 2.3; 0, 0 |
+| Unknown; 23 | **1,993, 2,009; 3.7, 3.7;** 90, 83 |
+| Unknown; 32 | **1,846, 1,755; 2.9, 2.9;** 48, 41 |
+| Unknown; 60 | **1,389, 1,354; 1.5, 1.4;** 30, 30 |
+
+It fails `a_size_that_is_missing_or_wrong_a_hundredfold_costs_little`. There the wrongly declared job takes 91.9 s as before, but the rightly declared one now takes 70.4 and not 72.6, which puts their ratio at 1.305, over the limit of 1.3.
+We did not raise that limit. It also changes the estimates of every job that begins early, and the release's last checks had run. It never ran on real processes. **It should go in next,** with a gain for wrong declarations.
