@@ -320,6 +320,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [eighth-release](runs/eighth-release.md) | The worst that was left, the fixes that broke something, the last checks, and what all the fixes cost. |
 | [first-users-link](runs/first-users-link.md) | Mending the losses of 0.8.0, and the first user's wait on 1 Gbit/s, before and after. |
 | [half-the-bytes](runs/half-the-bytes.md) | Grouped reads, packed witnesses and copies of the input, beside the start: the gains, the costs, the checks and the misses. |
+| [ninth-release](runs/ninth-release.md) | What 0.9.0 aimed at and what it missed, and its last checks. |
 | [ninth-release-benchmarks](runs/ninth-release-benchmarks.md) | 0.9.0 in turn with the round's start and the first version, on real processes: every run, and what got worse. |
 | [seal-without-witness](runs/seal-without-witness.md) | A prototype of the seal with no witness: 27% less wait, simulated. Its trusted share is a measured 0.8 to 1.1, so it is not built. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |

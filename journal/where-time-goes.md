@@ -2,7 +2,7 @@
 
 - **Question.** The first user's job had only been simulated, and our real benchmark has a twentieth of her link. Where does the time go at full size, and on a real 1 Gbit/s?
 - **Answer.** In the operator's inbound link. The job takes 1.15 to 1.21 times the least that its bytes need there, and the volunteers mostly wait for it. Only fewer bytes can gain more than a sixth.
-- **Status.** Current. **The full size is simulated.** It takes over six hours, and we cannot rent 25,000 machines. The largest real run that ended has [a twentieth of the reads](#one-terabyte-behind-routers), on the whole link. With faults it took 1.46 times that least.
+- **Status.** Current. **The full size is simulated.** It takes over six hours, and we cannot rent 25,000 machines. The largest real run on such a link has [a twentieth of the reads](#one-terabyte-behind-routers), on the whole link. With faults it took 1.46 times that least.
 
 ## The table
 All runs have `ocean` reads, 2% liars and churn. The **limit** is the bytes that must come in, over the link's rate: the upload, and then what the seals read. Neither can overlap the other, since both use that link.
@@ -91,6 +91,19 @@ With the same mends, [the simulated 20 TB](runs/the-links-last-tenth.md) take 6.
 | Graph tasks, the last tenth | 7.6, 289 | 0 | 1.5, 9.2 | 265, 375 |
 
 Again the last waited for the notaries, and computed no longer than the rest.
+
+## With no limit on the link
+On 500 small machines, [a try of 20 TB](runs/twenty-terabytes-unaided.md#the-second-try-the-disks-filled) has its own table. This one is of the 4 TB that ended, at commit ce325aed, on disks that hold a third of the shuffle at a time.
+
+| Until, s | For | What the job waited for |
+|---|---|---|
+| 440 | 440 | 96% of the upload, at 1.1 GB/s, with the first pass's mappers beside it |
+| 607 | 167 | The last 4% of the upload, and the close |
+| 945 | 338 | The first pass's reducers, graph tasks and seals |
+| about 1,620 | 675 | The second pass, half of it in mapping again |
+| 2,345 | 725 | The third pass likewise, and the summary |
+
+So three fifths of the time go to passes that a fleet with ample disks would not need, and mapping again is half of that.
 
 ## What stands in the way
 1. **The upload, 43% of the wait.** In one window, grouped reads take 0.099 bytes a base. This run's took 0.151, since its client had 17 GB of scratch space for 66 GB, and sent plain parts while it read.

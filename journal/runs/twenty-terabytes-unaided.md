@@ -1,7 +1,7 @@
 # 20 TB with no help: two more misses
 
 - **Question.** Does one build run the brief's job from end to end, with liars, churn and a killed leader, and with no help? [Three earlier runs](twenty-terabytes.md) stalled on the workers' full disks.
-- **Answer. Not shown.** One try collapsed during its upload. The second crawled on full disks, and we stopped it when the budget could no longer finish it. Both causes are mended, and **20 TB has not run since.** [A fifth of it has](#4-tb-twice).
+- **Answer. Not shown.** One try collapsed during its upload. The second crawled on full disks, and we stopped it when the budget could no longer finish it. The first cause is mended, and the second in the simulator. **20 TB has not run since.** [A fifth of it ended rightly](#4-tb-twice), in 39 minutes.
 
 Each question was written before its run. Only hundreds of machines have the 17 TB of disk that the job needs, and we had at most 500, so its disks are nearly as tight as before. The reads are the same too, so the root must be 2c700974.
 We predicted 1,200 s and 385 core-hours, and were to stop a run if nothing was saved, committed or proven for five minutes.
@@ -59,4 +59,19 @@ These are not mended:
 **Has this release lost what an earlier one could do?** [That one ran 4 TB](twenty-terabytes.md#4-tb-on-disks-as-tight) on 104 workers of one core and 7.4 GB. We predicted 1,300 s and 80 core-hours for the same job, with a killed leader besides.
 Such a worker can begin only four reducers, and so could not show the fault above. **Do the mends hold where each can begin twelve?** That is a fifth of the second try. We predicted 1,900 s, 100 core-hours, and no write that finds its disk full.
 
-RESULTS
+| | The earlier release | Commit ce325aed | b3fcb98f, with both mends |
+|---|---|---|---|
+| Workers | 104 of one core and 7.4 GB | 105 of those | 35 of three cores and 23 GB |
+| Seconds; until it was acknowledged | 1,229; 409 | **2,345**; 607 | Stopped at 1,215; 565 |
+| Passes | 2 | 3 | 3, of which one ended, and the second's mapping |
+| Times that the input was sent | 2.2 | 3.8 | |
+| Writes that found a disk full | 384, all on liars | 37, all on one machine | **None** |
+| A killed leader | No | Yes, for 40 s | The same |
+| The root | b786c95c | **b786c95c** | Unchecked |
+
+**The first ended rightly, with no help, but took 1.9 times as long as the earlier release.** A third pass explains about 700 s of that, and the upload 200. We have not traced the rest, nor why it chose three passes. The machines differ, and this run had a client's small jobs beside it.
+Its three liars were convicted, and nobody else. An independent check of the clients' record found no violation. All 122 small jobs were right, in a median of 26 s and at most 366.
+
+**The second is weak evidence.** Its disks stood at 22 of 23 GB through two rounds of mapping, and no write failed. But its tasks came out a third as large as at 20 TB, so the old code might have passed too. We stopped it when the budget could not finish it.
+
+The two cost 202 core-hours, which left 33 of the 1,500 that we had for all runs on many machines. **Our predictions were too low every time.**
