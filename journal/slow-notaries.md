@@ -42,7 +42,7 @@ Only the last was built.
 - It takes two writers, and a majority that is at work without the laggard. When that is gone, the laggard returns.
 - What makes an object saved has not changed: the same number of synced copies, at two sites. Where the laggard is the only other site that answers, a save waits for it.
 
-It returns once it has caught up with what it missed, which a line that is still slow does not do while the writes go on. After ten minutes it is tried again in any case.
+It returns once it has caught up with what it missed, or [has kept up with it for 30 s](bugs/slow-notary-stays-out.md). A line that cannot carry its share does neither while the writes go on. After ten minutes it is tried again in any case.
 
 ## Slow only outwards
 Such a notary takes parts and copies as fast as any, and then holds up their saves. So notaries also time the writes that they receive, and complain of a sender by the same rule.

@@ -40,7 +40,7 @@ Run 2 was added because a mistake kept run 1's later liars from starting. Run 3 
 | "`fetch` waits out an outage." | **Too wide.** One that begins without a majority exits with 1 after 7 s. The guide now says so. |
 
 ## What cost time
-The second [is mended](../bugs/read-ahead-blocks-link.md). This is what was known at the time.
+[The first](../bugs/slow-notary-stays-out.md) and [the second](../bugs/read-ahead-blocks-link.md) have since been mended. This is what was known at the time.
 
 - **A healthy notary stayed withdrawn as too slow for nearly eight minutes,** after a one-way cut of 22 s had ended. The grid lacked "all its copies" throughout. Two notaries with no fault withdrew for about 95 s each.
   The same cut cost 17 s in runs 1 and 2. A suspected cause: it may return only once it lacks no object, and under a stream of small jobs it kept restoring a few.

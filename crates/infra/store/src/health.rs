@@ -12,7 +12,7 @@ use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Error, Store};
+use crate::{Error, Store, keeping_up::KeepingUp};
 
 /// The state of one notary's share.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -100,6 +100,7 @@ pub(crate) struct RepairState {
     pub least_refused_bytes: Option<u64>,
     /// Likewise, of the round that is under way.
     pub least_refused_so_far: Option<u64>,
+    pub keeping_up: KeepingUp,
 }
 
 /// Wakes the repair loop, and counts the reports that this volume lacks something.

@@ -5,7 +5,7 @@
 //! to a silent one. Its copies still count, and are still read. If all are slow, none lags. `journal/slow-notaries.md` has the
 //! measurements.
 
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, mem::replace, sync::Mutex, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub(crate) struct TimedWrite<'a>(&'a WriteTimes, u64);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LagAnswer {
     has_withdrawn: bool,
+    /// Whether it has caught up, or [keeps up](crate::keeping_up).
     is_caught_up: bool,
 }
 
@@ -230,8 +231,14 @@ impl Store {
         let busy_at = *self.busy_at.lock().unwrap();
         let complains =
             complaint.is_some_and(|it| busy_at[it as usize].is_none_or(|at| at.elapsed() >= COMPLAINT_LASTS));
-        *peer.presence.complained_at.lock().unwrap() = complains.then(Instant::now);
-        LagAnswer { has_withdrawn: self.slowness().is_some(), is_caught_up: self.health().is_caught_up() }
+        let previous =
+            replace(&mut *peer.presence.complained_at.lock().unwrap(), complains.then(Instant::now));
+        let (has_withdrawn, is_caught_up) = (self.slowness().is_some(), self.health().is_caught_up());
+        let keeping_up = &mut self.repair_state.lock().unwrap().keeping_up;
+        if complains {
+            keeping_up.note_complaint(previous);
+        }
+        LagAnswer { has_withdrawn, is_caught_up: is_caught_up || keeping_up.is_shown() }
     }
 
     /// The reason to withdraw, if enough others complain of this notary, and can do without it.

@@ -45,6 +45,7 @@ mod holdings;
 mod horizon;
 mod incoming;
 mod inventory;
+mod keeping_up;
 mod kept_marks;
 mod key;
 mod laggards;

@@ -26,6 +26,10 @@ pub(crate) const TRAILING_LATE_AFTER: Duration = Duration::from_millis(500);
 pub(crate) const LAG_MIN: Duration = SUSPECT_AFTER.checked_add(PING_EVERY.checked_mul(2).unwrap()).unwrap();
 /// A complaint that a notary lags is repeated at each ping, and its slow line may lose a few.
 pub(crate) const COMPLAINT_LASTS: Duration = SUSPECT_AFTER.checked_mul(3).unwrap();
+/// A slow notary may return once it has kept up with the writes that it misses for this long.
+pub(crate) const KEEP_UP_FOR: Duration = Duration::from_secs(30);
+/// If it lags again within this time, it had not recovered. It can take half a minute to find that it lags.
+pub(crate) const RELAPSE_WITHIN: Duration = KEEP_UP_FOR.checked_mul(4).unwrap();
 
 // Repair.
 

@@ -126,6 +126,7 @@ impl Store {
         Survey { missing, failure, unlisted, .. }: Survey,
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
+        let began = Instant::now();
         let copied = self.copy_here(missing, ledger).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
         repair_state.is_full = copied == Err(Error::Full);
@@ -133,6 +134,7 @@ impl Store {
         let outcome = failure.map_or(copied, Err).and(unlisted.map_or(Ok(()), Err));
         repair_state.health.obstacle = outcome.clone().err();
         repair_state.has_caught_up |= outcome.is_ok();
+        repair_state.keeping_up.note_round(began, outcome.is_ok());
         let is_at_rest =
             outcome.is_ok() && repair_state.health.is_confirmed && repair_state.health.lost.is_empty();
         self.volume.repair_trigger.is_at_rest.store(is_at_rest, Relaxed);

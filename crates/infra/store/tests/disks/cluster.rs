@@ -50,6 +50,8 @@ pub struct World {
     /// Finalized jobs other than [`JOB`], with their listings.
     pub results: Mutex<BTreeMap<JobId, PieceRef>>,
     pub is_backing_up: AtomicBool,
+    /// How long the ledger takes to list its jobs.
+    pub listing_takes: Mutex<Duration>,
     /// A question about the fate of one of these jobs is reported to the first channel, and waits for the second to close.
     pub held_fates: Mutex<BTreeMap<JobId, HeldQuestion>>,
     /// The parts of `JOB`, once it runs.
@@ -172,7 +174,13 @@ impl LedgerQueries for World {
         let uploads = self.uploads.lock().unwrap().clone().into_iter().map(|job| (job, Needed::Everything));
         let results = self.results.lock().unwrap().clone().into_iter();
         let others = uploads.chain(results.map(|(job, listing)| (job, Needed::Result { listing })));
-        self.of(JOB).map(|needed| Ok(others.chain([(JOB, needed?)]).collect())).boxed()
+        let (needed, delay) = (self.of(JOB), *self.listing_takes.lock().unwrap());
+        Box::pin(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            Ok(others.chain([(JOB, needed.await?)]).collect())
+        })
     }
 
     fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {

@@ -49,6 +49,28 @@ async fn a_laggard_withdraws_and_returns_when_it_is_needed() {
     until(|| cluster.node(2).withdrawal().is_none()).await;
 }
 
+/// It is told of more missed writes during each survey, so it never catches up.
+#[tokio::test]
+async fn a_laggard_that_has_recovered_returns_although_the_writes_go_on() {
+    let cluster = maintained(3);
+    *cluster.world.listing_takes.lock().unwrap() = Duration::from_secs(2);
+    cluster.hold_writes(2);
+    let recovering = async {
+        until(|| cluster.node(2).withdrawal() == Some(Withdrawal::Slow)).await;
+        // The first writer to complain has yet to hear of the withdrawal.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.thaw(2);
+        for held in std::mem::take(&mut *cluster.world.held_requests.lock().unwrap()) {
+            cluster.answer(2, held.1);
+        }
+        until(|| cluster.node(2).withdrawal().is_none()).await;
+    };
+    tokio::select! {
+        () = keep_writing(&cluster) => unreachable!(),
+        () = recovering => {}
+    }
+}
+
 #[tokio::test]
 async fn if_all_are_slow_none_withdraws() {
     let cluster = maintained(3);
