@@ -38,4 +38,4 @@ Keeping each output as a *ratio* to its split removes the cause of both. That is
 | Unknown; 60 | **1,389, 1,354; 1.5, 1.4;** 30, 30 |
 
 It fails `a_size_that_is_missing_or_wrong_a_hundredfold_costs_little`. There the wrongly declared job takes 91.9 s as before, but the rightly declared one now takes 70.4 and not 72.6, which puts their ratio at 1.305, over the limit of 1.3.
-We did not raise that limit. It also changes the estimates of every job that begins early, and the release's last checks had run. It never ran on real processes. **It should go in next,** with a gain for wrong declarations.
+We did not raise that limit. It also changes the estimates of every job that begins early, and the release's last checks had run. On real processes it ran only [eight small jobs](../runs/check-before-the-ninth-release.md#after-the-last-mends). **It should go in next,** with a gain for wrong declarations.

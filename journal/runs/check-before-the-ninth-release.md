@@ -65,3 +65,32 @@ None lost a limit, a seed or a part of its load.
 
 Over 20 workers or 20 notaries, a real processor without AVX-512, other operating systems, and studies with restores or expiry, which [an earlier check](check-of-studies.md) tried. The rules against blaming a healthy sender,
 the eviction of an upload's early work, and the reducers of a declared input were only read.
+
+## After the last mends
+
+Another independent check read the two mends of [an upload's estimates](../bugs/small-splits-hide-the-shuffle.md), and the two for slow notaries and stalled fetches. It found no loss and no wrong answer, and one cost. The machine was busy.
+
+**The cost:** the first mend can narrow a pass for nothing as a pipe closes. 300 million bases were piped in 30 s to 8 workers. These are the mappers that ran again, in one run each, or two:
+
+| Declared size; each disk | Before | Released | With ratios, which are not in |
+|---|---|---|---|
+| None; 16 MB | 1,036, 1,035 | 1,617, 1,609 | 1,000, 1,003 |
+| None; 24 MB | 971 | 970 | 470 |
+| A sixth; 24 MB, with a killed leader | 518 | 904 | 356 |
+| Right; 24 MB, with three killed leaders | 332 | 332 | 171 |
+
+All 30 such jobs had the right root, also with liars and with a size 30 times too large. In 12 simulated pairs of 100 billion bases, the mends sent at most 1% more input, took at most 5% longer, and cut full disks from 2,203 to 36.
+
+| Check | Result |
+|---|---|
+| [The record of the promises](promises-of-the-ninth-release.md), on the release's code | Three grids shared its 26 kinds of fault, for over seven minutes each: 39 faults, 809 jobs, 61 studies and 107 convictions. All 16 promises held, and the 22 jobs that failed had been cancelled. |
+| Its two faults of time | A notary that withdrew as slow was back within 40 s, all five times. The slowest of 1,359 fetches took 15 s. |
+| `lab torture --seed 9601 --scenarios --seconds 210` | 817 jobs, 371 faults and no violation |
+| `lab torture --seed 9902 --changes --seconds 540` | **No verdict:** it was stopped for lack of time, after 513 s of faults. Its record so far has 1,844 jobs and 523 faults, and its longest repair took 53 s, where one had taken over 180 s. The checker faults only the missing end, and one submission that was then 15 s old. |
+| Fuzzing, before the mends of the notaries | 29 targets for 100 s each, with no finding |
+| The test of recorded grids | As strict, by reading. It compares the same fields, now with workers online as when they were recorded. |
+| The torture's reserved ports and longer marks | As strict. The witness and its verdict are unchanged, and its test still notices a cut that leaks. |
+
+A rehearsal reported that a paused notary had exited. The shell that began the check had sent it SIGHUP, as it did to a paused `sleep`.
+
+Not tried: a notary that is slow only to send, more than five notaries, and the leader's CPU time for charging reducers anew on a large fleet.
