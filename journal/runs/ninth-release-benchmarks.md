@@ -8,8 +8,8 @@
 |---|---|
 | The baseline, the [first working version](baseline.md) | 6bafacd |
 | The start, which is 0.8.0 with [the yardsticks](../yardsticks.md) | 7d0ad52f |
-| Before the last changes | 0b7fd3c7 |
-| The release's code | ce325aed |
+| Before the last day's changes | 0b7fd3c7 |
+| The candidate for the release | ce325aed |
 
 The builds ran in turn and on the same new seeds, on virtual machines of 32 cores (AMD EPYC, no AVX-512) that ran nothing else. Compare only within a table.
 No run was repeated or left out, and **every job that ended gave the reference's root.** Each cell has the runs in the order of their seeds. A ratio is of the medians, and bold figures miss their aim or got worse.
@@ -19,9 +19,11 @@ No run was repeated or left out, and **every job that ended gave the reference's
     cargo build --release -p assay --bin assay      # in a checkout of each commit
     ulimit -n 20000
 
-## The release's code
+## The candidate
+**Mends of what the last checks found came after ce325aed, and were not timed.** They are in the scheduler's evictions, the store's rules for slow notaries, and the notaries' downloads.
+
 ### `commons`
-The start has no such benchmark, so the release's lab ran both builds.
+The start has no such benchmark, so the candidate's lab ran both builds.
 
     assay lab bench commons --legs hostile --binary BUILD --seed 921 --json      # and 922, 923; each again with --bases 1500M
 
@@ -41,7 +43,7 @@ The start has no such benchmark, so the release's lab ran both builds.
 The notaries' share counts runs, whatever their size, while its aim is by input bytes.
 
 **The start did not finish at this size.** Its one run, with seed 921, came after the others, and we stopped it at 750 s as planned. Its outbound link was full, 372 mappers were running, and no reducer had finished.
-The machine's cores were 11% busy. So the release takes less than 0.34 of its time, where the aim is 0.45. The smaller job, which both finish, misses that aim:
+The machine's cores were 11% busy. So the candidate takes less than 0.34 of its time, where the aim is 0.45. The smaller job, which both finish, misses that aim:
 
 | 1.5 Gbases | The start | ce325aed | Ratio | Aim |
 |---|---|---|---|---|
@@ -91,7 +93,7 @@ Only the client's CPU differs by more than the start's range.
 ### The swarm, once
 With [the command below](#the-swarm-of-25000) and seed 933, it took 98 s. Status took 41 ms at p99, work resumed 3.4 s after the leader's death, and the largest coordinator had 1,092 MB. The start did not run beside it.
 
-## Before the last changes
+## Before the last day's changes
 **These figures are of 0b7fd3c7,** which lacks the last day's changes to the scheduler, the notaries and the client.
 
 ### 400 homes
@@ -148,5 +150,5 @@ The client's CPU rose with [grouping](../grouping.md).
 
 ## Not run
 - The swarm of 100,000. Six runs of it take about an hour.
-- 400 homes and `dispatch` on the release's code, and the baseline beside that code.
+- 400 homes and `dispatch` on the candidate, and the baseline beside it.
 - The unchecked and calm legs, so there is no price of trust here. Nor the swarm's calm and storm legs.
