@@ -33,7 +33,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 
 13. [Our worst guesses](wrong-guesses.md) has four that steered whole releases. Each time, the measurement left out what would have contradicted us.
 14. [Terabytes behind a real 1 Gbit/s](runs/first-users-terms.md) follows a run that collapsed on real machines although it had worked in the simulator, and the mends that let the next one end.
-15. [Climbing to twenty terabytes](runs/twenty-terabytes.md) records what broke at 1, 4 and 20 TB, with the runs that stalled.
+15. [Climbing to twenty terabytes](runs/twenty-terabytes.md) records what broke at 1, 4 and 20 TB, with the runs that stalled. [Two later tries](runs/twenty-terabytes-unaided.md) failed in ways that no small test had shown.
 16. [A full link that looked like a full home line](site-queue.md) shows how a congestion control that was right for each worker throttled all of them at once.
 17. [A seal with no witness](seal-without-witness.md) works out a sum-check proof that would cut the simulated wait by over a quarter. It was prototyped, and is not in the product.
 18. [Paying for grouping](cheaper-trust.md) accounts for the trusted side's CPU step by step, and for an aim that we missed.

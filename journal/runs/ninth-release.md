@@ -10,20 +10,23 @@
 |---|---|
 | 20 TB on real machines with no help, in 25 minutes | **No run ended.** |
 | A few TB behind a real 1 Gbit/s | 2 TB collapsed, and 1 TB ended. |
-| Real runs within 1.2 rooflines | 1.27 for `commons`, 1.46 for that terabyte, 2.2 for 400 homes |
+| Real runs within 1.2 rooflines | 1.27 for `commons`, 1.46 for that terabyte, 1.84 for `homes`, 2.2 for 400 homes |
+| `commons` in 0.45 of the start's time | Under 0.34 at full size, where the start did not end. At 1.5 Gbases it is 0.49. |
 | 100 TB, simulated | Its times are met, but only at a tenth of its size. The full size did not end in the time that we gave it. |
 | `tidewater-4x`, explained | Explained, and still at 1.7 to 2.1 rooflines |
 | A tenth of the fleet withholds: 1.4 times the usual time | 1.3 and 1.5, on two seeds |
 | Four ETAs in five within a quarter | Met at 1 Gbit/s. At 10 Gbit/s it is three in ten. |
 | The swarm of 100,000 is no worse | Not run. That of 25,000 is as quick as before. |
-| The trusted side's CPU at 0.75 of the reference's | 0.9 to 1.1 |
+| The trusted side's CPU at 0.75 of the reference's | 0.97, and 0.87 with gzip |
 | A pipeline's parts are compressed | [Built, and not in the product](../packed-parts.md) |
 | 120 tunables in the scheduler | [143](../one-sequence-of-rescues.md), from 175 |
 | 128,000 lines of product | **143,000,** from 123,900. Telling the kinds of input apart in one place saved 14. |
 
+**Some things got worse:** empty tasks are dispatched 8% slower, the client uses 1.3 to 1.7 times the CPU, and `homes` sends its input 2.2 times, and not 1.8.
+
 ## The last checks
 They ran side by side on 32 cores, with a load of up to 480. Each verdict is the first. The code is ce325aed, unless a row says otherwise.
-**Four mends came after it:** two of [the shuffle's estimate](../bugs/small-splits-hide-the-shuffle.md), and two that these checks asked for. [What ran after those](check-before-the-ninth-release.md) is less.
+**Four mends came after it:** two of [the shuffle's estimate](../bugs/small-splits-hide-the-shuffle.md), and two that these checks asked for. [Fewer checks ran after those](check-before-the-ninth-release.md#after-the-last-mends), the record of the promises among them. The simulated 20 TB took the same seconds.
 
 | Check | Result |
 |---|---|
