@@ -87,6 +87,7 @@ All 30 such jobs had the right root, also with liars and with a size 30 times to
 | Its two faults of time | A notary that withdrew as slow was back within 40 s, all five times. The slowest of 1,359 fetches took 15 s. |
 | `lab torture --seed 9601 --scenarios --seconds 210` | 817 jobs, 371 faults and no violation |
 | `lab torture --seed 9902 --changes --seconds 540` | **No verdict:** it was stopped for lack of time, after 513 s of faults. Its record so far has 1,844 jobs and 523 faults, and its longest repair took 53 s, where one had taken over 180 s. The checker faults only the missing end, and one submission that was then 15 s old. |
+| The same command again, run to its end by us | No violation. Its longest repair took 40 s. |
 | Fuzzing, before the mends of the notaries | 29 targets for 100 s each, with no finding |
 | The test of recorded grids | As strict, by reading. It compares the same fields, now with workers online as when they were recorded. |
 | The torture's reserved ports and longer marks | As strict. The witness and its verdict are unchanged, and its test still notices a cut that leaks. |
