@@ -73,6 +73,8 @@ pub enum Format {
     V7,
     /// That of release 0.9.0.
     V8,
+    /// That of release 0.10.0.
+    V9,
 }
 
 /// The tables that format 6 added to the ledger. They are empty until it is active.
@@ -118,6 +120,10 @@ pub(crate) struct AddedIn8 {
     pub studies: crate::study::Studies,
 }
 
+/// The tables that format 9 added, likewise.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AddedIn9 {}
+
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ActiveFormat(u32);
@@ -139,6 +145,7 @@ impl Format {
             6 => Some(Self::V6),
             7 => Some(Self::V7),
             8 => Some(Self::V8),
+            9 => Some(Self::V9),
             _ => None,
         }
     }
@@ -153,6 +160,7 @@ impl Format {
             Self::V6 => 6,
             Self::V7 => 7,
             Self::V8 => 8,
+            Self::V9 => 9,
         }
     }
 }
@@ -195,6 +203,7 @@ impl Ledger {
                 6 => self.migrate_to_6(),
                 7 => {}
                 8 => self.added_in_8.first_job = self.job_count,
+                9 => {}
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

@@ -147,9 +147,12 @@ pub struct Ledger {
     /// And these after those, from format 7 on.
     #[serde(skip)]
     added_in_7: format::AddedIn7,
-    /// And these last, from format 8 on.
+    /// And these, from format 8 on.
     #[serde(skip)]
     added_in_8: format::AddedIn8,
+    /// And these last, from format 9 on.
+    #[serde(skip)]
+    added_in_9: format::AddedIn9,
 }
 
 impl Ledger {

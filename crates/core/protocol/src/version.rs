@@ -30,7 +30,7 @@ pub const SPLIT_COPIES_SINCE: u32 = 9;
 pub const OLDEST_SUPPORTED_RELEASE: &str = "0.8.0";
 
 /// The versions of the grid's format that this release can read.
-pub const FORMATS: Versions = Versions { newest: 8, oldest: 2 };
+pub const FORMATS: Versions = Versions { newest: 9, oldest: 2 };
 
 /// The oldest format in which this release runs a grid. A disk of an earlier one is read, and is migrated before anything is
 /// added to it.

@@ -73,7 +73,7 @@ impl Store {
     async fn migrate_one_step(&self, format: u32) -> Result<(), Error> {
         match format {
             // It changed none of the store's files.
-            8 => Ok(()),
+            8 | 9 => Ok(()),
             _ => Err(Error::Unavailable(format!("this release has no migration to format {format}"))),
         }
     }

@@ -12,7 +12,7 @@ use assay_protocol::Project;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::{ActiveFormat, AddedIn6, AddedIn7, AddedIn8, Format};
+use super::{ActiveFormat, AddedIn6, AddedIn7, AddedIn8, AddedIn9, Format};
 use crate::{
     AccountId, AccountRequests, Acme, AuditPolicy, Backup, Contribution, Contributions, Conviction, Ending,
     Handover, Job, JobProgress, Ledger, Members, OpenInput, Phase, Publication, Quota, Retention, Retired,
@@ -42,6 +42,7 @@ enum Versioned {
     V6(Box<(Ledger, AddedIn6)>),
     V7(Box<(Ledger, AddedIn6, AddedIn7)>),
     V8(Box<(Ledger, AddedIn6, AddedIn7, AddedIn8)>),
+    V9(Box<(Ledger, AddedIn6, AddedIn7, AddedIn8, AddedIn9)>),
 }
 
 impl Serialize for Snapshot {
@@ -54,11 +55,17 @@ impl Serialize for Snapshot {
                 "V7",
                 &(&self.0, &self.0.added, &self.0.added_in_7),
             ),
-            8.. => to.serialize_newtype_variant(
+            8 => to.serialize_newtype_variant(
                 "Versioned",
                 6,
                 "V8",
                 &(&self.0, &self.0.added, &self.0.added_in_7, &self.0.added_in_8),
+            ),
+            9.. => to.serialize_newtype_variant(
+                "Versioned",
+                7,
+                "V9",
+                &(&self.0, &self.0.added, &self.0.added_in_7, &self.0.added_in_8, &self.0.added_in_9),
             ),
         }
     }
@@ -74,6 +81,10 @@ impl From<Versioned> for Snapshot {
             Versioned::V7(all) => Ledger { added: all.1, added_in_7: all.2, ..all.0 },
             Versioned::V8(all) => {
                 Ledger { added: all.1, added_in_7: all.2, added_in_8: all.3, ..all.0 }.with_jobs_savings()
+            }
+            Versioned::V9(all) => {
+                Ledger { added: all.1, added_in_7: all.2, added_in_8: all.3, added_in_9: all.4, ..all.0 }
+                    .with_jobs_savings()
             }
         })
     }
