@@ -21,6 +21,7 @@ mod program;
 mod repeats;
 mod scratch;
 mod seal;
+mod shell;
 mod summary;
 mod tally;
 pub mod text;
@@ -42,6 +43,7 @@ pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Wo
 pub use repeats::SeenFiles;
 pub use scratch::{ReservedFile, Scratch, ScratchFile, ScratchPiece};
 pub use seal::{Seal, Tallied};
+pub use shell::shell_word;
 pub use summary::InputSummary;
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};
 pub use text::decoder_slots::{DECODER_BYTES_MAX, DECODERS_MAX};

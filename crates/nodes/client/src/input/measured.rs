@@ -50,6 +50,13 @@ impl<'a> MeasuredInput<'a> {
             if !options.stated.is_empty() {
                 client.require_release_9("hold a URL to the sheet's checksum").await?;
             }
+            if options.stated.values().any(assay_program::StatedChecksum::has_both) {
+                anyhow::ensure!(
+                    client.active_format().await? >= 9,
+                    "the grid cannot hold a URL to both an MD5 and a SHA-256 until its operator has upgraded to 0.10.0 and \
+                     run `assay cluster activate`. Leave one column out with --ignore-column"
+                );
+            }
             samples.push((Some(found.bytes), guess_head(&without_signature(&urls[0]))));
             samples
                 .extend(found.files.iter().filter(|file| file.bytes.is_none()).map(|_| (None, Vec::new())));
