@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import json
 import os
 import sys
 import tempfile
@@ -20,7 +19,8 @@ def raises(kind, call):
 
 
 reads, root = sys.argv[1:]
-grid = assay.Grid()
+key = os.environ.pop("ASSAY_GRID_KEY")
+grid = assay.Grid(grid_key=key)
 job = grid.submit([reads], k=31, name="from python", key="once")
 assert job.wait().root == root
 assert grid.submit(Path(reads), k=31, name="from python", key="once").id == job.id == grid.job("from python").id
@@ -42,7 +42,7 @@ with tempfile.TemporaryDirectory() as folder:
     along = result.query(read + "N")
     assert along.shape == (121,) and along[0] == found[0] and along[-1] == 0
     coverage = {"name": "amoA", "kmers": 120, "solid": (along > 0).sum(), "median_count": sorted(along[:-1])[60]}
-    for searched in result, job, assay.PublishedResult(grid._run("job", "publish", job.id)["url"]):
+    for searched in result, job, assay.PublishedResult(grid._run("job", "publish", job.id)["url"], grid_key=key):
         assert (searched.query(read + "N") == along).all() and searched.query_fasta(genes) == [coverage]
     assert "longer than k" in raises(assay.Error, lambda: result.query([read, firsts[0]]))
 
@@ -53,12 +53,14 @@ with tempfile.TemporaryDirectory() as folder:
     assert "does not match the receipt" in raises(assay.Error, part.spectrum)
 
     # A Result keeps the key that its Grid had pinned.
-    key = json.loads(Path(folder, "whole", "receipt.json").read_text())["grid_key"]
+    assert "--any-key" in raises(assay.Error, assay.Result(result.folder).verify)
+    assert assay.Result(result.folder, any_key=True).verify() == root
     pinned = assay.Grid(grid_key=key).job(job.id).fetch(Path(folder, "pinned"))
     with contextlib.redirect_stderr(io.StringIO()) as warnings:
         assert pinned.verify() == root and warnings.getvalue() == ""
     Path(folder, "pinned", "receipt.json").unlink()
-    assert "lost its receipt" in raises(assay.Error, pinned.summary)
+    assert "cannot be checked" in raises(assay.Error, pinned.summary)
+    assert assay.Result(pinned.folder, unchecked=True).summary() == result.summary()
 
     # A wait ends although each new process takes 3 s to reach the grid, as beside a dead name server.
     program, slow = assay._program.PROGRAM, Path(folder, "slow")
@@ -89,7 +91,7 @@ with tempfile.TemporaryDirectory() as name:
     assert assay.reference(folder / "marsh.fq", folder / "local", min_count=1).summary() == marsh.summary()
 
     both = assay.merge([harbour, marsh], folder / "both", min_count=2)
-    assert both.verify() == root == both.verify(key, unsigned=True)
+    assert both.verify(unsigned=True) == root == both.verify(key, unsigned=True)
     raises(assay.Error, lambda: both.verify(key))
     kmers, counts = assay.matrix([harbour, marsh.folder])
     assert (marsh.query(kmers[:100]) == counts[:100, 1]).all()
@@ -114,7 +116,7 @@ with tempfile.TemporaryDirectory() as name:
         assert "part of the result" in raises(assay.Error, lambda file=own_file: both.export("kmers", file))
     assert "part of the result" in raises(assay.Error, lambda: assay.export_matrix([both, marsh], marsh.folder / "receipt.json"))
     both.export("kmers", both.folder / "graph.tsv")
-    assert both.verify() == root
+    assert both.verify(unsigned=True) == root
 
     # A Path is a file, although it drops the "./" before a name that would mean a list.
     started_in = Path.cwd()
@@ -152,12 +154,14 @@ with tempfile.TemporaryDirectory() as name:
     assert "sample sea" in raises(assay.Error, lambda: grid.submit_study(folder / "sheet.csv", "april", min_count=1, keep_input=True))
     [study] = grid.studies()
     assert "lacks 1 sample" in raises(assay.Error, study.wait)
-    study.wait(allow_lacking=True).remove("sea")
+    assert "--allow-lacking" in raises(assay.Error, lambda: study.wait(allow_lacking=True).query(read))
+    assert list(study.query(read, allow_lacking=True)) == ["harbour", "marsh"]
+    study.remove("sea")
     assert [len(it.status()["samples"]) for it in (study, study.at(1), grid.study("april@1"))] == [2, 3, 3]
     fetched = study.wait(timeout=60).fetch(folder / "april")
-    assert fetched.verify(key) == assay.FetchedStudy(folder / "april").verify()
+    assert fetched.verify(key) == assay.FetchedStudy(folder / "april", any_key=True).verify()
     assert fetched.results()["marsh"].verify() == samples["marsh"].root
-    for searched in study, fetched, assay.PublishedStudy(study.publish(authors=["A. Lee", "Bo"], doi="10.1/a")):
+    for searched in study, fetched, assay.PublishedStudy(study.publish(authors=["A. Lee", "Bo"], doi="10.1/a"), grid_key=key):
         assert (searched.query(kmers[:100])["marsh"] == counts[:100, 1]).all()
     assert study.status()["publication"]["authors"] == ["A. Lee", "Bo"]
     assert len(fetched.export_matrix(folder / "april.tsv").read_text().splitlines()) == 1 + len(kmers)

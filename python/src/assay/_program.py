@@ -46,6 +46,12 @@ def flags(**options):
     return words
 
 
+def trusting(environment: Mapping[str, str] | None, grid_key: str | None, any_key: bool) -> dict[str, str]:
+    """`environment`, with the settings that say whose signature is accepted."""
+    given = {"ASSAY_GRID_KEY": grid_key, "ASSAY_ANY_KEY": "1" if any_key else None}
+    return {**(environment or {}), **{name: str(value) for name, value in given.items() if value is not None}}
+
+
 def time_limit(seconds: float | None) -> str | None:
     """A time as `--timeout` takes it."""
     return None if seconds is None else f"{max(1, round(seconds * 1000))}ms"

@@ -26,15 +26,16 @@ class Grid:
     """A grid that you have a token for.
 
     What is left out is taken from the environment (ASSAY_API, ASSAY_TOKEN and so on) or from the configuration file, as
-    the `assay` command does.
+    the `assay` command does. Verifying and querying need a `grid_key`, or `any_key=True` to accept anybody's signature.
     """
 
-    def __init__(self, api=None, token=None, *, config=None, ca=None, grid_key=None):
+    def __init__(self, api=None, token=None, *, config=None, ca=None, grid_key=None, any_key=False):
         if isinstance(api, (list, tuple)):
             api = ",".join(api)
-        settings = {"API": api, "TOKEN": token, "CONFIG": config, "CA": ca, "GRID_KEY": grid_key}
+        settings = {"API": api, "TOKEN": token, "CONFIG": config, "CA": ca}
         # They go in the environment, since other users of this machine can read a command's arguments.
-        self._environment = {f"ASSAY_{name}": str(value) for name, value in settings.items() if value is not None}
+        given = {f"ASSAY_{name}": str(value) for name, value in settings.items() if value is not None}
+        self._environment = _program.trusting(given, grid_key, any_key)
 
     def submit(self, files=(), **options):
         """Uploads one file or several, and returns the Job once the grid has acknowledged it.

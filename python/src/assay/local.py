@@ -41,16 +41,16 @@ def merge(
     A sum of results that were counted with `min_count=1` has the root of a full recount.
     """
     inputs = _as_results(results)
-    words = flags(out=os.fspath(out), rule=rule, min_count=min_count, **options)
-    inputs[0]._run("merge", *words, *(result._checked_folder() for result in inputs))
+    words = flags(out=os.fspath(out), rule=rule, min_count=min_count, **_options_for(inputs, options))
+    inputs[0]._run("merge", *words, *(result.folder for result in inputs))
     return Result(out)
 
 
 def export_matrix(results: Iterable[Result | StrPath], file: StrPath, **options: object) -> Path:
     """Writes a line for each k-mer that is solid in any result: the k-mer, and its count in each, with tabs."""
     inputs = _as_results(results)
-    folders = [result._checked_folder() for result in inputs]
-    return _program.export_into(file, ["matrix", *flags(**options)], folders, inputs[0]._environment)
+    folders = [result.folder for result in inputs]
+    return _program.export_into(file, ["matrix", *flags(**_options_for(inputs, options))], folders, inputs[0]._environment)
 
 
 def matrix(
@@ -63,6 +63,10 @@ def matrix(
         text = export_matrix(inputs, Path(scratch, "matrix.tsv"), **options)
         rows = numpy.loadtxt(text, dtype=row, delimiter="\t", ndmin=1) if text.stat().st_size else numpy.empty(0, row)
     return rows["kmer"], rows["counts"]
+
+
+def _options_for(results: list[Result], options: dict[str, object]) -> dict[str, object]:
+    return {"unchecked": any(result._unchecked for result in results), **options}
 
 
 def _as_results(results: Iterable[Result | StrPath]) -> list[Result]:

@@ -41,7 +41,7 @@ class _Queried(ABC):
     def _query(self, arguments: list[str], stdin: str | None = None) -> str:
         """What `assay result query` prints for this."""
 
-    def _count_lines(self, kmers: str | bytes | Iterable[str | bytes]) -> tuple[list[str], int | None]:
+    def _count_lines(self, kmers: str | bytes | Iterable[str | bytes], *options: str) -> tuple[list[str], int | None]:
         """The lines that the program prints, and how many k-mers a list has."""
         if isinstance(kmers, bytes):
             kmers = kmers.decode()
@@ -50,11 +50,11 @@ class _Queried(ABC):
             # The program splits its input at white space, so the later counts would belong to other k-mers.
             if len(entry.split()) != 1:
                 raise Error(f"entry {place}, {entry!r}, is not one k-mer")
-        printed = self._query(["-"], "".join(f"{entry}\n" for entry in entries))
+        printed = self._query([*options, "-"], "".join(f"{entry}\n" for entry in entries))
         return printed.split("\n")[:-1], None if isinstance(kmers, str) else len(entries)
 
-    def _coverage(self, file: StrPath) -> list[Any]:
-        return list(json.loads(self._query(["--json", f"--fasta={os.fspath(file)}"])))
+    def _coverage(self, file: StrPath, *options: str) -> list[Any]:
+        return list(json.loads(self._query([*options, "--json", f"--fasta={os.fspath(file)}"])))
 
 
 class Searchable(_Queried):
@@ -73,17 +73,19 @@ class Searchable(_Queried):
 
 
 class SearchableStudy(_Queried):
-    """A study. Every count is proven against its signed list of samples. A warning names those that have no result."""
+    """A study. Every count is proven against its signed list of samples. If some have no result, it takes `allow_lacking=True`."""
 
-    def query(self, kmers: str | bytes | Iterable[str | bytes]) -> dict[str, NDArray[numpy.uint64]]:
+    def query(
+        self, kmers: str | bytes | Iterable[str | bytes], *, allow_lacking: bool = False
+    ) -> dict[str, NDArray[numpy.uint64]]:
         """For each sample, the count of each k-mer in a list, or along one sequence, as for one result."""
-        (_header, *lines), listed = self._count_lines(kmers)
+        (_header, *lines), listed = self._count_lines(kmers, *flags(allow_lacking=allow_lacking))
         samples = groupby(lines, lambda line: line.partition("\t")[0])
         return {sample: _counts_in(list(its_lines), listed) for sample, its_lines in samples}
 
-    def query_fasta(self, file: StrPath) -> list[SampleCoverage]:
+    def query_fasta(self, file: StrPath, *, allow_lacking: bool = False) -> list[SampleCoverage]:
         """A row for each sample and each sequence in a FASTA file, as `pandas.DataFrame` takes them."""
-        return self._coverage(file)
+        return self._coverage(file, *flags(allow_lacking=allow_lacking))
 
 
 def _counts_in(lines: list[str], listed: int | None) -> NDArray[numpy.uint64]:
@@ -97,9 +99,9 @@ def _as_text(kmer: object) -> str:
 
 
 class _Published(_Queried):
-    def __init__(self, url: str, *, grid_key: str | None = None, ca: StrPath | None = None) -> None:
+    def __init__(self, url: str, *, grid_key: str | None = None, any_key: bool = False, ca: StrPath | None = None) -> None:
         self.url = url
-        self._flags = flags(grid_key=grid_key, ca=ca)
+        self._flags = flags(grid_key=grid_key, any_key=any_key, ca=ca)
 
     def __repr__(self) -> str:
         return f"<assay.{type(self).__name__} {self.url}>"
@@ -109,8 +111,8 @@ class _Published(_Queried):
 
 
 class PublishedResult(_Published, Searchable):
-    """A result that has a public page. It needs no token. Give `grid_key`, or the server could sign any result."""
+    """A result that has a public page. It needs no token. `grid_key` and `any_key` are as for a Grid."""
 
 
 class PublishedStudy(_Published, SearchableStudy):
-    """A study that has a public page. It needs no token. Give `grid_key`, or the server could sign any study."""
+    """A study that has a public page. It needs no token. `grid_key` and `any_key` are as for a Grid."""

@@ -93,11 +93,13 @@ class FetchedStudy(SearchableStudy):
         folder: StrPath,
         only: str | Sequence[str] | None = None,
         *,
+        grid_key: str | None = None,
+        any_key: bool = False,
         _environment: Mapping[str, str] | None = None,
     ) -> None:
         self.folder = Path(folder).absolute()
         self._only = only
-        self._environment = _environment
+        self._environment = _program.trusting(_environment, grid_key, any_key)
 
     def __repr__(self) -> str:
         return f"<assay.FetchedStudy {self.folder}>"
@@ -109,7 +111,7 @@ class FetchedStudy(SearchableStudy):
     def results(self) -> dict[str, Result]:
         """Each sample's result, once the whole folder is verified."""
         samples = self._verdict(None)["samples"]
-        return {it["name"]: Result(self.folder / it["folder"], self._only, _environment=self._environment or {}) for it in samples}
+        return {it["name"]: Result(self.folder / it["folder"], self._only, _environment=self._environment) for it in samples}
 
     def export_matrix(self, file: StrPath, **options: object) -> Path:
         """Writes the counts of k-mers by sample, with the options of `assay result export matrix`, such as `min_samples=3`."""

@@ -77,13 +77,13 @@ fn the_result_that_any_release_published_still_verifies() -> Result<()> {
         let dir = tempfile::tempdir()?;
         unpack(&release.join(RESULT_ARCHIVE), dir.path())?;
         let run = |line: &str| assay().command(line.split_whitespace()).current_dir(&dir).succeed();
-        run("result verify result")?;
+        run("result verify --any-key result")?;
         assert!(
             run("result export kmers result")?.trim() == fs::read_to_string(dir.path().join("kmers.tsv"))?
         );
 
         fs::write(dir.path().join("result/spectrum.histo"), "1 1\n")?;
-        assert!(run("result verify result").is_err());
+        assert!(run("result verify --any-key result").is_err());
     }
     Ok(())
 }
@@ -500,6 +500,7 @@ impl Grid {
         command
             .current_dir(&self.dir)
             .env("ASSAY_API", api)
+            .env("ASSAY_ANY_KEY", "1")
             .envs(self.read("token").map(|token| ("ASSAY_TOKEN", token)));
         command
     }

@@ -123,6 +123,14 @@ fn no_figure_is_printed_that_could_pass_for_an_absence() {
         assert_eq!([shell.run(&matrix).0, shell.run(&format!("{matrix} --allow-mixed")).0], [1, 0]);
     }
 
+    shell.write("tails.fa", ">one\nCGTACGTTGCATT\n");
+    assert_eq!(shell.run("reference --k 11 --min-count 1 --trim-tails --out trimmed tails.fa").0, 0);
+    for rule in ["subtract", "intersect"] {
+        let merge = format!("result merge --rule {rule} --out {rule} all trimmed");
+        assert!(shell.complaints(&[&merge]).contains("or give --allow-mixed"));
+        assert_eq!(shell.run(&format!("{merge} --allow-mixed")).0, 0);
+    }
+
     let (query, unsearchable) =
         ("result query all --fasta q.fa", ">protein\nMSLYRRLVLLSCLSWPLAGF\n>primer\nCGTACGTT\n");
     shell.write("q.fa", unsearchable);
@@ -143,7 +151,7 @@ fn a_merged_result_names_its_parents_and_serves_as_any_other_but_unsigned() {
     let [may, june, _] = ["reads", "june", "july"]
         .map(|it| json(&format!("reference --k 11 --min-count 1 --out {it} {it}.fa")));
     let sum = json("result merge --out sum reads june");
-    let verdict = json("result verify sum");
+    let verdict = json("result verify --unsigned sum");
     assert_eq!(
         [&verdict["root"], &verdict["parents"][0]["root"], &verdict["parents"][1]["root"]],
         [&sum, &may, &june].map(|it| &it["root"])
@@ -161,10 +169,21 @@ fn a_merged_result_names_its_parents_and_serves_as_any_other_but_unsigned() {
         format!("result verify sum --grid-key {}", assay_commitment::SecretKey::from_bytes([1; 32]).id());
     assert!(shell.complaints(&[&pinned]).contains("was not made by a grid"));
     assert_eq!(shell.run(&format!("{pinned} --unsigned")).0, 0);
+    assert!(shell.complaints(&["result verify sum"]).contains("give --unsigned"));
+
+    fs::remove_file(shell.path().join("reads/origin.json")).unwrap();
+    for line in
+        ["export kmers reads", "query reads CGTACGTTGCA", "merge --rule subtract --out own reads july"]
+    {
+        assert!(shell.complaints(&[&format!("result {line}")]).contains("give --unchecked"), "{line}");
+        assert_eq!(shell.run(&format!("result {line} --unchecked")).0, 0, "{line}");
+    }
 
     fs::copy(shell.path().join("june/graph/0000000.shard"), shell.path().join("sum/graph/0000000.shard"))
         .unwrap();
-    for line in ["verify sum", "export kmers sum", "query sum CGTACGTTGCA", "merge --out next sum july"] {
+    for line in
+        ["verify --unsigned sum", "export kmers sum", "query sum CGTACGTTGCA", "merge --out next sum july"]
+    {
         assert!(
             shell.complaints(&[&format!("result {line}")]).contains("does not match origin.json"),
             "{line}"
@@ -264,7 +283,7 @@ fn a_sum_is_refused_if_it_has_a_compressed_copy_or_a_result_that_names_no_files(
     // Release 0.5.0 wrote none.
     fs::remove_file(shell.path().join("old/origin.json")).unwrap();
     for out in ["alone old", "allowed --allow-repeats old june"] {
-        assert_eq!(shell.run(&format!("result merge --out {out}")).0, 0, "{out}");
+        assert_eq!(shell.run(&format!("result merge --unchecked --out {out}")).0, 0, "{out}");
     }
     for (results, cause) in [
         ("spring summer", "both hold reads of june.fa"),
@@ -272,7 +291,7 @@ fn a_sum_is_refused_if_it_has_a_compressed_copy_or_a_result_that_names_no_files(
         ("alone july", "alone does not name all the files"),
         ("allowed july", "allowed does not name all the files"),
     ] {
-        let said = shell.complaints(&[&format!("result merge --out refused {results}")]);
+        let said = shell.complaints(&[&format!("result merge --unchecked --out refused {results}")]);
         assert!(said.contains(cause), "{said}");
     }
 }

@@ -143,8 +143,8 @@ impl Ancestry {
 
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
     pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>, allow_repeats: bool) -> anyhow::Result<Self> {
-        for (at, input) in inputs.iter().enumerate() {
-            inputs[..at].iter().try_for_each(|earlier| earlier.check_beside(input, rule, allow_repeats))?;
+        for (at, input) in inputs.iter().enumerate().filter(|_| !allow_repeats) {
+            inputs[..at].iter().try_for_each(|earlier| earlier.check_is_not(input))?;
         }
         if rule == MergeRule::Sum && !allow_repeats {
             check_reads_are_distinct(&inputs)?;
@@ -250,21 +250,30 @@ impl MergeInput {
         self.ancestry.summed.iter().copied().chain((!self.is_empty).then_some(self.parent.root))
     }
 
-    fn check_beside(&self, other: &Self, rule: MergeRule, allow_repeats: bool) -> anyhow::Result<()> {
+    fn check_is_not(&self, other: &Self) -> anyhow::Result<()> {
         let [name, other_name] = [self, other].map(|input| &input.parent.name);
         ensure!(
-            allow_repeats || self.is_empty || self.parent.root != other.parent.root,
+            self.is_empty || self.parent.root != other.parent.root,
             "{name} and {other_name} are the same result, given twice. If that is meant, give --allow-repeats"
         );
-        if rule != MergeRule::Sum {
-            return Ok(());
-        }
-        let [quality, other_quality] = [self, other].map(|input| input.ancestry.min_qualities_in_words());
-        ensure!(
-            quality == other_quality,
-            "{name} was counted with --min-quality {quality}, but {other_name} with {other_quality}, so no count of their reads \
-             gives their sum. Count them with the same --min-quality and trimming"
-        );
         Ok(())
+    }
+
+    /// Refuses results whose reads were masked or trimmed in different ways.
+    pub fn check_counted_alike(inputs: &[Self], rule: MergeRule) -> anyhow::Result<()> {
+        let (harm, flag) = match rule {
+            MergeRule::Sum => ("no count of their reads gives their sum", ""),
+            _ => ("they would differ even for the same reads", ", or give --allow-mixed"),
+        };
+        inputs.windows(2).try_for_each(|two| {
+            let [name, other_name] = [0, 1].map(|at| &two[at].parent.name);
+            let [quality, other_quality] = [0, 1].map(|at| two[at].ancestry.min_qualities_in_words());
+            ensure!(
+                quality == other_quality,
+                "{name} was counted with --min-quality {quality}, but {other_name} with {other_quality}, so {harm}. Count them with \
+                 the same --min-quality and trimming{flag}"
+            );
+            Ok(())
+        })
     }
 }

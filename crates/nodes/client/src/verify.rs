@@ -96,7 +96,7 @@ fn check_present(
 
 /// Checks single files of a k-mer result as they are read, which for a query is far quicker than checking them all.
 pub(crate) struct KmerResultChecker {
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// `None` for a folder with neither a receipt nor an [`Origin`].
     listed: Option<BTreeMap<PathBuf, PieceRef>>,
     mismatch: &'static str,
@@ -110,13 +110,13 @@ impl KmerResultChecker {
             |files: &[ResultFile]| files.iter().map(|file| (dir.join(&file.path), file.piece)).collect();
         let signed = match read_receipt(dir, pinned) {
             Err(Rejection::NoReceipt(_)) => {
-                if pinned.is_some() {
+                let listed = Origin::read(dir)?.map(|origin| list(&origin.files));
+                if pinned.is_some() && listed.is_some() {
                     eprintln!(
                         "warning: {} has no receipt, so nothing shows that it is the grid's",
                         dir.display()
                     );
                 }
-                let listed = Origin::read(dir)?.map(|origin| list(&origin.files));
                 let mismatch = "it does not match origin.json; make the result again";
                 return Ok(Self { dir: dir.into(), listed, mismatch, signed_as: None });
             }
@@ -131,6 +131,11 @@ impl KmerResultChecker {
         let mismatch = "it does not match the receipt; fetch the result again";
         let signed_as = Some((signed.receipt.job, signed.receipt.root));
         Ok(Self { dir: dir.into(), listed: Some(list(&signed.files)), mismatch, signed_as })
+    }
+
+    /// Whether anything says what its files should hold.
+    pub fn has_listing(&self) -> bool {
+        self.listed.is_some()
     }
 
     /// `path` begins with the result's folder.

@@ -12,11 +12,11 @@ export const figures = ({ kmers, solid, median_count }) =>
   kmers ? [`${count(solid)} (${Math.floor((100 * solid) / kmers)}%)`, count(median_count)] : ["–", "–"];
 
 /** What to say below the figures that were `found` for `text`. */
-export const remarks = (text, found, { params, address, grid_key }) => [
+export const remarks = (text, found, { params, address, grid_key, lacking }) => [
   found.length === 1 && found[0].name === "sequence" && /^[^>@].*\n/.test(text.trim()) && note("These lines were read as one sequence. To look up several, put a line such as >name above each."),
   found.some(({ kmers }) => kmers === 0) && alert(`A sequence cannot be looked up unless ${params.k} letters in a row are all A, C, G or T.`),
   note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the grid's signature:`),
-  element("code", {}, `assay result query ${address} --fasta FILE --grid-key ${grid_key}`),
+  element("code", {}, `assay result query ${address} --fasta FILE --grid-key ${grid_key}${lacking?.length ? " --allow-lacking" : ""}`),
 ];
 
 export async function ask(path, question) {

@@ -56,7 +56,7 @@ function draw(text, samples, { params, lacking, address, grid_key }) {
     longTable(sequences, (sequence) => summary(sequence, sequences.indexOf(sequence)), cells("th", "Sequence", "Samples")),
     hits.length > 0 && longTable(hits, hit, cells("th", "Sample", "K\u2011mers", "Solid", "Median count")),
     paragraph("A sample counts as having a sequence if half of its k-mers are solid. One that has none is not listed. ", element("a", { href: tsvUrl, download: "samples.tsv" }, "Download every row")),
-    remarks(text, sequences, { params, address, grid_key }),
+    remarks(text, sequences, { params, address, grid_key, lacking }),
   );
 }
 

@@ -42,14 +42,14 @@ function citation({ authors, title, version, published_at, doi, address, licence
 }
 
 function drawFacts(study) {
-  const { id, licence, doi, versions, params, address, grid_key } = study;
+  const { id, licence, doi, versions, params, address, grid_key, lacking } = study;
   const facts = [
     fact("Cite it", ...citation(study)),
     fact("Licence", isolated(licence ?? "None is stated")),
     doi ? fact("DOI", element("a", { href: `https://doi.org/${doi.split("/").map(encodeURIComponent).join("/")}` }, doi)) : [],
     fact("Versions", versions.flatMap((version) => [element("a", { href: `/studies/${id}@${version}` }, version), " "])),
     fact("Counted with", Object.entries(params).map(([name, value]) => `${name} = ${JSON.stringify(value)}`).join(", ")),
-    fact("Search it, with proofs", code(`assay result query ${address} --fasta FILE --grid-key ${grid_key}`)),
+    fact("Search it, with proofs", code(`assay result query ${address} --fasta FILE --grid-key ${grid_key}${lacking.length ? " --allow-lacking" : ""}`)),
   ];
   show("receipt", element("dl", { className: "facts" }, ...facts));
 }

@@ -308,7 +308,7 @@ impl GridClient {
             let mut fetch = self.command(self.token(), via, "job fetch --json --out");
             let fetched = field(fetch.arg(&dir).arg(job), "root", COMMAND_WAIT_MAX).await;
             let verified =
-                field(assay("result verify --json").arg(&dir), "root", self.recovery_timeout).await;
+                field(assay("result verify --any-key --json").arg(&dir), "root", self.recovery_timeout).await;
             let receipt =
                 fetched.and_then(|_| parse(&fs::read(dir.join("receipt.json")).unwrap_or_default()));
             receipt.and_then(|receipt: Value| {

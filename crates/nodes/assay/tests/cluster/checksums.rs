@@ -7,7 +7,7 @@ use assay_dataflow::JobId;
 use assay_lab::{BucketServer, Cluster, RunToEnd, waiting::block_on};
 
 use crate::{
-    Reads, assay, cluster, fetch,
+    Reads, cluster, fetch,
     pipelines::{BUILD, EXAMPLE},
 };
 
@@ -43,7 +43,7 @@ fn split_compressed_empty_piped_and_imported_files_have_the_checksums_of_sha256s
 
     let job = cluster.submit(files.iter().chain([&"--allow-repeats".into()])).unwrap();
     assert_eq!(checksums(receipt(&cluster, job)), expected);
-    let verified = assay().command(["result", "verify"]).arg(fetch(&cluster, job)).succeed().unwrap();
+    let verified = cluster.command(["result", "verify"]).arg(fetch(&cluster, job)).succeed().unwrap();
     assert!(verified.contains(&expected[0]), "{verified}");
     assert_eq!(
         checksums(receipt(&cluster, cluster.submit(["--allow-repeats", "s3://lab/*"]).unwrap())),

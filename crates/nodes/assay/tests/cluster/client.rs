@@ -107,14 +107,23 @@ fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
     };
     assert_eq!(verify(grid_key.to_string()).output().unwrap().stderr, b"");
     assert!(refusal(&mut verify(liar.to_string())).contains("not by the pinned key"));
-    let unpinned = assay().command(["result", "verify"]).arg(&out).output().unwrap();
+    let kmer = "A".repeat(31);
+    let (folder, of_job) = (out.to_str().unwrap(), format!("job:{job}"));
+    for words in [&["verify", folder][..], &["query", folder, &kmer], &["query", &of_job, &kmer]] {
+        let mut command = cluster.command(["result"]);
+        command.args(words).env_remove("ASSAY_GRID_KEY");
+        assert!(refusal(&mut command).contains("give --any-key"), "{words:?}");
+        command.env("ASSAY_ANY_KEY", "1").succeed().unwrap();
+        assert!(refusal(command.env("ASSAY_GRID_KEY", liar.to_string())).contains("not by the pinned key"));
+    }
+    let unpinned = assay().command(["result", "verify", "--any-key"]).arg(&out).output().unwrap();
     assert!(unpinned.stderr.starts_with(b"warning: no grid key is pinned"));
     // A forger's words must not be able to wipe that warning off the screen.
     let mut genuine = SignedReceipt::decode(&receipt, None).unwrap();
     genuine.receipt.stages[0].name = "\x1b[2J".into();
     let forged = SignedReceipt::sign(genuine.receipt, &SecretKey::from_bytes([9; 32]));
     fs::write(out.join("receipt.json"), SignedReceipt { files: genuine.files, ..forged }.encode()).unwrap();
-    let unpinned = assay().command(["result", "verify"]).arg(&out).output().unwrap();
+    let unpinned = assay().command(["result", "verify", "--any-key"]).arg(&out).output().unwrap();
     assert!(unpinned.status.success() && !unpinned.stdout.contains(&0x1b), "{unpinned:?}");
     fs::write(out.join("receipt.json"), &receipt).unwrap();
     fs::write(out.join("spectrum.histo"), "1 1\n").unwrap();

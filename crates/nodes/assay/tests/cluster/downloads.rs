@@ -55,8 +55,8 @@ fn the_python_package_installs_as_a_wheel_with_the_program_and_every_call_works(
 
     let mut script = Command::new(PYTHON);
     script.arg("python/try.py").arg(&reads.file).arg(reads.root.to_string()).current_dir(&dir);
-    script.env("PYTHONPATH", "site").env("ASSAY_API", cluster.manifest().api.join(","));
-    script.env("ASSAY_TOKEN", &cluster.manifest().token).stdin(Stdio::piped()).stdout(Stdio::piped());
+    script.env("PYTHONPATH", "site").envs(cluster.environment());
+    script.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut script = KillOnDrop(script.spawn().unwrap());
     let asked = BufReader::new(script.0.stdout.as_mut().unwrap()).lines().next();
     assert_eq!(asked.expect("the script failed").unwrap(), "stop the workers");

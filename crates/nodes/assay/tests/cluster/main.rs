@@ -152,7 +152,7 @@ impl Reads {
 fn fetch(cluster: &Cluster, job: JobId) -> PathBuf {
     let out = tempfile::tempdir_in(cluster.dir()).unwrap().keep().join("result");
     cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
-    assay().command(["result", "verify"]).arg(&out).succeed().unwrap();
+    cluster.command(["result", "verify"]).arg(&out).succeed().unwrap();
     out
 }
 

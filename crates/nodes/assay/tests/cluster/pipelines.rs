@@ -129,7 +129,7 @@ fn the_price_is_told_first_and_the_receipt_states_the_terms() {
     let out = words.path("result");
     cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
     // A module can write files that look like any program's, so the verdict must say whose they are.
-    let verdict = assay().command(["result", "verify"]).arg(&out).output().unwrap();
+    let verdict = cluster.command(["result", "verify"]).arg(&out).output().unwrap();
     let words_of_it =
         String::from_utf8_lossy(&verdict.stdout).split_whitespace().collect::<Vec<_>>().join(" ");
     assert!(verdict.status.success() && words_of_it.contains("program wasm "), "{verdict:?}");

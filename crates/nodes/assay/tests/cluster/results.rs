@@ -8,7 +8,7 @@ use super::*;
 use crate::pipelines::Words;
 
 fn read(command: &str, result: &Path, kmers: &[&str]) -> anyhow::Result<String> {
-    assay().command(command.split(' ')).arg(result).args(kmers).succeed()
+    assay().command(command.split(' ')).arg("--any-key").arg(result).args(kmers).succeed()
 }
 
 #[test]

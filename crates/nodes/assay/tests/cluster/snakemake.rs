@@ -13,9 +13,7 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
     let shell = |line: &str| {
         let mut shell = Command::new("bash");
         shell.args(["-c", line]).current_dir(&dir).env("PATH", &path).env("EXAMPLE", EXAMPLE);
-        shell
-            .env("ASSAY_API", cluster.manifest().api.join(","))
-            .env("ASSAY_TOKEN", &cluster.manifest().token);
+        shell.envs(cluster.environment());
         shell.env("XDG_CACHE_HOME", dir.path()).succeed().unwrap()
     };
     shell(r#"cp "$EXAMPLE"/{Snakefile,config.yaml} . && "$EXAMPLE"/make-sample-data"#);

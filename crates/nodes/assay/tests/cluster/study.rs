@@ -51,7 +51,7 @@ fn the_commands_of_the_scientists_guide_run_a_whole_study() {
         let mut bash = Command::new("bash");
         bash.args(["-ec", &format!("assay() {{ {:?} \"$@\"; }}; {line}", assay().path())])
             .current_dir(&folder);
-        bash.env("ASSAY_API", cluster.manifest().api.join(",")).env("ASSAY_TOKEN", &cluster.manifest().token);
+        bash.envs(cluster.environment());
         bash.succeed().unwrap_or_else(|error| panic!("{line}: {error}"))
     };
     let study = GUIDE.split_once("## A worked example").unwrap().1;
@@ -72,7 +72,7 @@ fn the_commands_of_the_scientists_guide_run_a_whole_study() {
 
     let json = |line: &str| serde_json::from_str::<Value>(&shell(line)).unwrap();
     let recount = json("assay reference --json --trim-adapters --trim-tails --out recount march/* april/*");
-    assert_eq!(json("assay result verify --json results/spring")["root"], recount["root"]);
+    assert_eq!(json("assay result verify --unsigned --json results/spring")["root"], recount["root"]);
     shell(
         "assay reference --k 21 --trim-adapters --trim-tails --out k21 march/*; cmp {.,results}/k21/spectrum.histo",
     );

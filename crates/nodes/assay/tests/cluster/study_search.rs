@@ -73,7 +73,7 @@ impl Estuary {
     }
 
     fn query(&self, study: &str) -> std::process::Command {
-        let mut query = self.cluster.command(["result", "query", study, "--fasta"]);
+        let mut query = self.cluster.command(["result", "query", study, "--allow-lacking", "--fasta"]);
         query.arg(&self.fasta);
         query
     }
@@ -139,12 +139,23 @@ fn a_gene_has_the_same_counts_in_a_studys_folder_by_its_name_at_its_url_and_on_i
             let said = String::from_utf8_lossy(&output.stderr);
             assert_eq!(String::from_utf8_lossy(&output.stdout), study.expected(), "{place}: {said}");
             assert!(said.contains("leaves out 1 sample with no result: \"cut\""), "{said}");
-            assert_eq!(run(&study.cluster, &format!("result query {place} {last_kmer}")), counts.trim_end());
+            assert_eq!(
+                run(&study.cluster, &format!("result query --allow-lacking {place} {last_kmer}")),
+                counts.trim_end()
+            );
         }
         assert_eq!(browser(&study.page, &script), shown);
     }
 
-    let matrix = run(&study.cluster, &format!("result export matrix --min-samples 56 {folder}"));
+    for line in [format!("query {folder} {last_kmer}"), format!("export matrix {folder}")] {
+        let said = study.cluster.command(["result"]).args(line.split(' ')).succeed().unwrap_err().to_string();
+        assert!(
+            said.contains("1 sample with no result: \"cut\". If that is meant, give --allow-lacking"),
+            "{said}"
+        );
+    }
+    let matrix =
+        run(&study.cluster, &format!("result export matrix --allow-lacking --min-samples 56 {folder}"));
     let names = String::from_iter((0..70).map(|number| format!("\ts{number}")));
     let cells =
         String::from_iter((0..70).map(|number| format!("\t{}", if number % 5 > 0 { number + 2 } else { 0 })));
@@ -184,7 +195,7 @@ fn no_sample_is_given_the_counts_of_another_and_none_is_left_out() {
         fs::rename(sample(from), sample(to)).unwrap();
     }
     assert!(refusal(folder).contains("is not the result that the study lists"));
-    let matrix = study.cluster.command(["result", "export", "matrix", folder]).succeed();
+    let matrix = study.cluster.command(["result", "export", "matrix", "--allow-lacking", folder]).succeed();
     assert!(matrix.unwrap_err().to_string().contains("is not the result that the study lists"));
 
     let private = Reads::new("100K", 1).submit(&study.cluster, "--wait");

@@ -67,7 +67,7 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     assert_eq!(grid.reads.submit(&grid.cluster, &format!("--key first {WIDTHS}")), first);
     let receipt = |result: &Path| fs::read(result.join("receipt.json")).unwrap();
     assert_eq!(receipt(&fetch(&grid.cluster, first)), receipt(&first_result));
-    assay().command(["result", "verify"]).arg(&first_result).succeed().unwrap();
+    grid.cluster.command(["result", "verify"]).arg(&first_result).succeed().unwrap();
 
     early.iter().for_each(|name| grid.cluster.kill(name));
     let progress = grid.during_a_job(|_| ()).progress;

@@ -44,6 +44,10 @@ pub struct GridKeyArgs {
     /// Accept only receipts signed with this key, or with one that it has named as its successor
     #[arg(long, global = true, env = "ASSAY_GRID_KEY", value_name = "KEY", help_heading = HEADING)]
     grid_key: Option<NodeId>,
+    /// With no --grid-key, let `result verify` and `result query` accept anybody's signature
+    #[arg(long, global = true, env = "ASSAY_ANY_KEY", help_heading = HEADING)]
+    #[arg(value_parser = clap::builder::FalseyValueParser::new())]
+    any_key: bool,
     /// TOML with any of api, token, ca and grid_key [default: ~/.config/assay/client.toml]
     #[arg(long, global = true, env = "ASSAY_CONFIG", value_name = "FILE", help_heading = HEADING)]
     config: Option<PathBuf>,
@@ -89,6 +93,21 @@ impl GridArgs {
 impl GridKeyArgs {
     pub(super) fn grid_key(&self) -> Result<Option<NodeId>, UsageError> {
         Ok(self.grid_key.or(self.read_config()?.grid_key))
+    }
+
+    /// Whether the user does not ask who has signed. A pinned key is always insisted on.
+    pub(super) fn takes_any_key(&self) -> Result<bool, UsageError> {
+        Ok(self.any_key && self.grid_key()?.is_none())
+    }
+
+    /// For the commands that vouch for a signature, which shows nothing unless it is known whose it should be.
+    pub(super) fn demand_key(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.any_key || self.grid_key()?.is_some(),
+            "no grid key is pinned, and anybody can sign a result with a key of their own. Get the grid's key from its operator, \
+             and pass --grid-key or set ASSAY_GRID_KEY. To accept any signer, give --any-key"
+        );
+        Ok(())
     }
 
     fn read_config(&self) -> Result<ClientConfigFile, UsageError> {

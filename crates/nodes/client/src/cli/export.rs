@@ -12,7 +12,7 @@ use assay_tidewater::{Export as Text, Machine, Matrix, Params};
 use super::{
     UsageError,
     connect::GridKeyArgs,
-    graphs::{as_cell, open_each, open_sample, quoted_for_tsv, warn_of_lacking},
+    graphs::{FolderArgs, LackingArgs, as_cell, open_each, open_sample, quoted_for_tsv},
     machine::MachineArgs,
     output::unless_reader_left,
 };
@@ -29,6 +29,8 @@ pub struct Export {
     /// The folder that `assay job fetch` or `assay result merge` wrote. A matrix takes several, or one that `assay study fetch` wrote
     #[arg(required = true, value_name = "DIR")]
     dirs: Vec<PathBuf>,
+    #[command(flatten)]
+    folders: FolderArgs,
     #[command(flatten)]
     machine: MachineArgs,
     #[command(flatten)]
@@ -55,6 +57,8 @@ struct MatrixArgs {
     /// Take results that differ in --min-count or --min-quality, so that a 0 means something else in each column
     #[arg(long)]
     allow_mixed: bool,
+    #[command(flatten)]
+    lacking: LackingArgs,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -130,7 +134,7 @@ impl Export {
     }
 
     fn check_results(&self) -> anyhow::Result<Columns> {
-        let checkers = open_each(&self.dirs, &self.pin)?;
+        let checkers = open_each(&self.dirs, &self.pin, self.folders)?;
         if self.dirs.len() > 1 && !self.matrix.allow_mixed {
             self.check_counted_alike()?;
         }
@@ -144,7 +148,7 @@ impl Export {
     fn check_study(&self, dir: &Path) -> anyhow::Result<Columns> {
         let pinned = self.pin.grid_key()?;
         let study = read_study(dir, pinned)?.manifest;
-        warn_of_lacking(&study)?;
+        self.matrix.lacking.check(&study)?;
         on_every_core(&study.samples, |sample| open_sample(dir, sample, pinned)?.check_all_of("graph"))?;
         let (dirs, names) = study.samples.iter().map(|it| (dir.join(it.folder()), as_cell(&it.name))).unzip();
         Ok(Columns { dirs, names: Some(names) })

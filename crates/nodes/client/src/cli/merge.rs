@@ -10,7 +10,13 @@ use assay_commitment::Hash;
 use assay_tidewater::{Machine, MergeRule, Params};
 use serde_json::json;
 
-use super::{connect::GridKeyArgs, graphs::open_each, machine::MachineArgs, output::Printer, risk};
+use super::{
+    connect::GridKeyArgs,
+    graphs::{FolderArgs, open_each},
+    machine::MachineArgs,
+    output::Printer,
+    risk,
+};
 use crate::{
     origin::{Ancestry, MergeInput, Origin, Parent},
     staging::Staging,
@@ -34,6 +40,11 @@ pub struct Merge {
     /// Merge two folders that hold equal results, and add results that have counts of the same file. Without this, both are refused
     #[arg(long)]
     allow_repeats: bool,
+    /// Intersect or subtract results that differ in --min-quality or trimming, so that what one has dropped seems absent from its sample
+    #[arg(long)]
+    allow_mixed: bool,
+    #[command(flatten)]
+    folders: FolderArgs,
     #[command(flatten)]
     machine: MachineArgs,
     #[command(flatten)]
@@ -65,14 +76,18 @@ impl Merge {
             Rule::Subtract => MergeRule::Subtract,
         };
         // Whatever can be refused without reading the graphs comes first.
-        let checkers = open_each(&self.results, &self.pin)?;
+        let checkers = open_each(&self.results, &self.pin, self.folders)?;
         let merge = assay_tidewater::Merge::new(rule, &self.results, self.min_count.get())?;
         let cannot_write = || format!("cannot write the result to {}", self.out.display());
         let staging = Staging::create(&self.out).with_context(cannot_write)?;
         checkers.iter().try_for_each(|checker| checker.check_all_of("spectrum.histo"))?;
         let pinned = self.pin.grid_key()?;
         let inputs = self.results.iter().map(|dir| MergeInput::read(dir, pinned, machine));
-        let ancestry = Ancestry::merged(rule, inputs.collect::<Result<_, _>>()?, self.allow_repeats)?;
+        let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
+        if rule == MergeRule::Sum || !self.allow_mixed {
+            MergeInput::check_counted_alike(&inputs, rule)?;
+        }
+        let ancestry = Ancestry::merged(rule, inputs, self.allow_repeats)?;
         checkers.iter().try_for_each(|checker| checker.check_all_of("graph"))?;
         let root = merge.write(machine, &staging.dir)?;
         Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
@@ -81,7 +96,7 @@ impl Merge {
     }
 }
 
-/// Checks a result against its origin. Whoever pins a grid's key asks for that grid's word, and must allow this.
+/// Checks a result against its origin. Anybody can write one, so the user must allow this.
 pub(super) fn verify_unsigned(
     dir: &Path,
     origin: &Origin,
@@ -90,7 +105,7 @@ pub(super) fn verify_unsigned(
 ) -> anyhow::Result<()> {
     ensure!(
         is_allowed,
-        "{} was not made by a grid, so the pinned grid key has not signed it. To check it for damage alone, give --unsigned",
+        "{} was not made by a grid, so nobody has signed it. To check it for damage alone, give --unsigned",
         dir.display()
     );
     let check = || {

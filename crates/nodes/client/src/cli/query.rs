@@ -17,7 +17,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{
     connect::GridArgs,
-    graphs::{as_cell, open_graph, open_sample, quoted_for_tsv, warn_of_lacking},
+    graphs::{FolderArgs, LackingArgs, as_cell, open_graph, open_sample, quoted_for_tsv},
     output::{Printer, bar, count, unless_reader_left},
 };
 use crate::{
@@ -45,6 +45,10 @@ pub struct Query {
     /// of their counts. K-mers with an N are left out, and a sequence with no k-mer gets NA
     #[arg(long, value_name = "FILE", conflicts_with = "kmers")]
     fasta: Option<PathBuf>,
+    #[command(flatten)]
+    folders: FolderArgs,
+    #[command(flatten)]
+    lacking: LackingArgs,
     #[command(flatten)]
     output: Printer,
     #[command(flatten)]
@@ -96,6 +100,7 @@ impl Query {
                 })
             }
             Target::Folder if is_study(&self.result) => {
+                self.grid.pin.demand_key()?;
                 let study = read_study(&self.result, pinned)?.manifest;
                 self.search_study(&study, (1, cores), |number, lookups| {
                     let sample = &study.samples[number];
@@ -105,7 +110,10 @@ impl Query {
                 })
             }
             Target::Folder => {
-                let checker = open_graph(&self.result, pinned)?;
+                let checker = open_graph(&self.result, pinned, self.folders)?;
+                if checker.signed_as.is_some() {
+                    self.grid.pin.demand_key()?;
+                }
                 let graph = LocalGraph::open(&self.result)?;
                 let answer = |lookup: &mut Lookup| Ok(graph.answer(lookup, |shard| checker.check(shard))?);
                 self.search(Search::new(graph.params(), cores, answer), None)
@@ -115,26 +123,21 @@ impl Query {
 
     async fn target(&self, pinned: Option<NodeId>) -> anyhow::Result<Target> {
         let name = self.result.to_str().unwrap_or_default();
+        if !["job:", "study:", "https://", "http://"].iter().any(|start| name.starts_with(start)) {
+            return Ok(Target::Folder);
+        }
+        self.grid.pin.demand_key()?;
         if let Some(job) = name.strip_prefix("job:") {
             return RemoteGraph::of_job(&self.grid.connect()?, job, pinned).await.map(Target::Job);
         }
         if let Some(study) = name.strip_prefix("study:") {
             return RemoteStudy::named(self.grid.connect()?, study, pinned).await.map(Target::Study);
         }
-        if !name.starts_with("https://") && !name.starts_with("http://") {
-            return Ok(Target::Folder);
-        }
         let ca = self.grid.ca()?;
-        let target = match RemoteStudy::published_at(name, ca.as_deref(), pinned).await? {
+        Ok(match RemoteStudy::published_at(name, ca.as_deref(), pinned).await? {
             Some(study) => Target::Study(study),
             None => Target::Job(RemoteGraph::published_at(name, ca.as_deref(), pinned).await?),
-        };
-        if pinned.is_none() {
-            eprintln!(
-                "warning: no grid key is pinned, so this server could have signed any result. Pass --grid-key."
-            );
-        }
-        Ok(target)
+        })
     }
 
     fn search_study(
@@ -143,7 +146,7 @@ impl Query {
         (group, threads): (usize, usize),
         answer: impl Fn(usize, &mut [Lookup]) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
-        warn_of_lacking(study)?;
+        self.lacking.check(study)?;
         let names = Vec::from_iter(study.samples.iter().map(|sample| as_cell(&sample.name)));
         let bar = bar(" searching {bar:32.cyan/dim} {pos}/{len} samples", names.len() as u64);
         let answer = move |first: usize, lookups: &mut [Lookup]| {

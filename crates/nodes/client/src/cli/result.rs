@@ -3,7 +3,7 @@
 use std::{num::NonZero, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use assay_api::{RemainingRisk, numeric_params};
+use assay_api::{RECEIPT_FILE, RemainingRisk, numeric_params};
 use assay_commitment::NodeId;
 use assay_dataflow::Risk;
 use assay_tidewater::Resources;
@@ -13,6 +13,7 @@ use serde_json::json;
 use super::{
     connect::GridKeyArgs,
     export::Export,
+    graphs::FolderArgs,
     job::selection,
     merge::{Merge, verify_unsigned},
     output::{Printer, bytes_bar},
@@ -41,7 +42,7 @@ pub enum Command {
         /// Require only these files: the patterns that `job fetch --only` was given
         #[arg(long, value_name = "PATTERN")]
         only: Vec<String>,
-        /// Accept a merged result, which no grid has signed, although a grid key is pinned
+        /// Accept a result of `assay reference` or of a merge, which no grid has signed
         #[arg(long)]
         unsigned: bool,
         #[command(flatten)]
@@ -63,6 +64,8 @@ pub enum Command {
         /// The file's name
         name: String,
         #[command(flatten)]
+        folders: FolderArgs,
+        #[command(flatten)]
         output: Printer,
         #[command(flatten)]
         pin: GridKeyArgs,
@@ -73,17 +76,18 @@ impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Verify { dir, only, output, pin, .. } if is_study(&dir) => {
+                pin.demand_key()?;
                 super::study::verify(&dir, &selection(&only)?, &pin, output)
             }
             Self::Verify { dir, only, unsigned, output, pin } => match Origin::read(&dir)? {
-                Some(origin) => verify_unsigned(&dir, &origin, unsigned || pin.grid_key()?.is_none(), output),
+                Some(origin) => verify_unsigned(&dir, &origin, unsigned || pin.takes_any_key()?, output),
                 None => check(dir, &selection(&only)?, &pin, output),
             },
             Self::Query(query) => query.run(),
             Self::Export(export) => export.run(),
             Self::Merge(merge) => merge.run(),
-            Self::Read { dir, name, output, pin } => {
-                KmerResultChecker::open(&dir, pin.grid_key()?)?.check_all_of(&name)?;
+            Self::Read { dir, name, folders, output, pin } => {
+                folders.admit(KmerResultChecker::open(&dir, pin.grid_key()?)?)?.check_all_of(&name)?;
                 let text = std::fs::read_to_string(dir.join(name))?;
                 output.print(&text, &text)
             }
@@ -92,6 +96,9 @@ impl Command {
 }
 
 fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> anyhow::Result<()> {
+    if dir.join(RECEIPT_FILE).exists() {
+        pin.demand_key()?;
+    }
     let pinned = pin.grid_key()?;
     let verified = verify_selection(&dir, only, pinned).inspect_err(|rejection| {
         if let Rejection::Missing(_) = rejection {
@@ -119,10 +126,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
 
 pub(super) fn warn_if_unpinned(pinned: Option<NodeId>) {
     if pinned.is_none() {
-        eprintln!(
-            "warning: no grid key is pinned, and anybody can sign a receipt with a key of their own.\n\
-             Get the grid's key from its operator, and pass --grid-key or set ASSAY_GRID_KEY."
-        );
+        eprintln!("warning: no grid key is pinned, so this does not show who has signed.");
     }
 }
 

@@ -21,8 +21,16 @@ impl Cluster {
     /// A command of `assay`, pointed at this cluster.
     pub fn command(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = self.assay.command(args);
-        command.env("ASSAY_API", self.manifest.api.join(",")).env("ASSAY_TOKEN", &self.manifest.token);
+        command.envs(self.environment());
         command
+    }
+
+    /// What `assay lab up` prints for its user to export.
+    pub fn environment(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let key = super::changes::grid_key(self.dir()).map(|key| ("ASSAY_GRID_KEY", key.to_string()));
+        [("ASSAY_API", self.manifest.api.join(",")), ("ASSAY_TOKEN", self.manifest.token.clone())]
+            .into_iter()
+            .chain(key)
     }
 
     /// `args` are those of `assay job submit`: flags, then files.

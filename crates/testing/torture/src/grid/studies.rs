@@ -80,7 +80,11 @@ impl GridClient {
                 StudyLook::Status => self.study_status(token, via, study).await.and_then(Listing::roots),
                 StudyLook::Fetch => self.fetch_study(token, via, study).await,
                 StudyLook::Search => {
-                    let mut query = self.command(token, via, &format!("result query study:{study}"));
+                    let mut query = self.command(
+                        token,
+                        via,
+                        &format!("result query --any-key --allow-lacking study:{study}"),
+                    );
                     printed(query.args(sought), COMMAND_WAIT_MAX).await.and_then(|it| lines_by_sample(&it))
                 }
             }
@@ -93,7 +97,7 @@ impl GridClient {
         let folder = tempfile::tempdir_in(&self.scratch).expect("the scratch folder can be written");
         let mut fetch = self.command(token, via, &format!("study fetch {study} --out"));
         let fetched = printed(fetch.arg(folder.path()), COMMAND_WAIT_MAX).await;
-        let verified = output(assay("result verify --json").arg(folder.path())).await;
+        let verified = output(assay("result verify --any-key --json").arg(folder.path())).await;
         fetched.and_then(|_| match verified {
             Ok(verdict) => parse(&verdict).and_then(Listing::roots),
             Err(why) => Reply::Garbled(format!("{study} was fetched, and does not verify: {why:#}")),
