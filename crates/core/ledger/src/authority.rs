@@ -45,6 +45,7 @@ impl Ledger {
             | Action::NoteGrouping { upload: id, .. }
             | Action::NoteOlderReader(id)
             | Action::StateSound(id)
+            | Action::TrustPipe(id)
             | Action::NoteUnpacked(id, _)
             | Action::NoteInputVersion(id, _)
             | Action::FinishSource { upload: id, .. }

@@ -122,7 +122,10 @@ pub(crate) struct AddedIn8 {
 
 /// The tables that format 9 added, likewise.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct AddedIn9 {}
+pub(crate) struct AddedIn9 {
+    /// See [`Ledger::has_trusted_pipe`].
+    pub trusted_pipes: OrdSet<JobId>,
+}
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ impl Ledger {
         assert!(self.added_in_8.groupings.keys().all(|&id| self.upload(id).is_some()));
         assert!(self.added.older_readers.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added_in_8.stated_sound.iter().all(|&id| self.has_job_or_input(id)));
+        assert!(self.added_in_9.trusted_pipes.iter().all(|&id| self.has_job_or_input(id)));
         assert!(self.added.input_versions.keys().all(|&id| self.owner(id).is_some()));
         assert!(self.added_in_8.uploaded_records.keys().all(|&id| self.job(id).is_some()));
         assert!(self.added_in_7.given_sizes.keys().all(|id| self.running.contains(id)));

@@ -46,6 +46,7 @@ mod sources;
 mod standing;
 mod study;
 mod task;
+mod trusted_pipes;
 mod unpacked;
 mod work;
 

@@ -50,6 +50,7 @@ impl Ledger {
         if read.iter().any(|id| self.added.older_readers.contains(id)) {
             self.added.older_readers.insert(job);
         }
+        self.inherit_trusted_pipe(job, &read);
         if read.into_iter().chain(self.parents(job).into_keys()).any(|id| self.is_stated_sound(id)) {
             self.added_in_8.stated_sound.insert(job);
         }
@@ -60,6 +61,7 @@ impl Ledger {
         if !self.has_job_or_input(id) {
             self.added.older_readers.remove(&id);
             self.added_in_8.stated_sound.remove(&id);
+            self.added_in_9.trusted_pipes.remove(&id);
         }
     }
 

@@ -122,6 +122,8 @@ pub enum Action {
     },
     /// From format 8: makes, changes, publishes or deletes a study.
     Study(Box<StudyAction>),
+    /// From format 9: notes that an upload reads [a pipe](Ledger::has_trusted_pipe).
+    TrustPipe(JobId),
 }
 
 impl Action {
@@ -371,6 +373,7 @@ impl Ledger {
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
             Action::DeleteForgotten(_) | Action::NoteCopied(..) | Action::NoteOlderReader(_) | Action::StateSound(_) | Action::NoteInputVersion(..) | Action::NoteUnpacked(..) => None,
+            Action::TrustPipe(_) => None,
             Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::Study(action) => self.study_named_by(action).map(|(owner, name)| Subject::Study(owner, name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
@@ -440,6 +443,7 @@ impl Ledger {
             Action::NoteCopied(upload, names) => return self.note_copied(upload, &names),
             Action::NoteOlderReader(upload) => return self.note_older_reader(upload),
             Action::NoteUnpacked(upload, sizes) => return self.note_unpacked(upload, sizes),
+            Action::TrustPipe(upload) => return self.trust_pipe(upload),
             Action::StateSound(upload) => return self.state_sound(upload),
             Action::NoteInputVersion(upload, version) => return self.note_input_version(upload, version),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {

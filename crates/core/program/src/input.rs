@@ -185,6 +185,11 @@ impl InputFile {
         Self { bam_qualities, ..self }
     }
 
+    /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
+    pub fn has_writer(&self) -> bool {
+        self.has_writer
+    }
+
     /// Its size, unless it is a pipe.
     pub fn bytes(&self) -> Option<u64> {
         self.bytes

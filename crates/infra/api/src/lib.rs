@@ -72,5 +72,5 @@ pub use study::{
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, Grouping, KeyUse,
     NewUpload, STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
-    check_stated_sound,
+    check_can_trust_pipe, check_stated_sound,
 };

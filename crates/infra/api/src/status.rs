@@ -59,6 +59,9 @@ pub struct JobStatus {
     /// Release 0.5.0 or earlier may have misread some of its input, or an ancestor's. A submitter has stated that it did not.
     #[serde(default)]
     pub stated_sound: bool,
+    /// Some of its input, or an ancestor's, came through a pipe. Only a submitter's word says that all of it came.
+    #[serde(default)]
+    pub trusted_pipe: bool,
     /// When it was accepted, in Unix time.
     pub submitted_at: u64,
     /// Counts for the whole job.

@@ -61,6 +61,8 @@ pub struct UploadRoom {
     pub result_bytes: Option<u64>,
     /// The submitter's word that no release before 0.6.0 has misread these datasets. Without it, one that may have been is refused.
     pub assume_sound: bool,
+    /// Whether some of the input comes through a pipe, which is whole only by the submitter's word. The receipt will say so.
+    pub trusted_pipe: bool,
 }
 
 impl NewUpload {
@@ -136,6 +138,13 @@ pub fn check_stated_sound(input: &str, is_stated: bool, format: u32) -> Result<(
         ),
     };
     Err(Cause::Invalid.because(why))
+}
+
+/// Refuses a trusted pipe unless the grid's `format` can record it. A client checks it too, since a coordinator of 0.9.0 does not.
+pub fn check_can_trust_pipe(format: u32) -> Result<(), Problem> {
+    let why = "a receipt cannot record --trust-pipe until the grid's operator has upgraded to 0.10.0 and run `assay cluster activate`. \
+               Give the pipe's program with --from-command";
+    if format < 9 { Err(Cause::Invalid.because(why)) } else { Ok(()) }
 }
 
 impl KeyUse {
@@ -279,6 +288,9 @@ pub struct AnnouncedSource {
     pub index: u32,
     /// Its files.
     pub list: FileList,
+    /// As in [`UploadRoom::trusted_pipe`].
+    #[serde(default)]
+    pub trusted_pipe: bool,
 }
 
 /// How a client has chosen to group its reads. The grid only keeps this for it, until the upload closes.

@@ -112,6 +112,12 @@ impl InputSource {
         self.files.iter().any(|file| file.bytes.is_none())
     }
 
+    /// The name of a pipe whose writer's failure would go unseen, if it has one.
+    pub(crate) fn unwatched_pipe(&self) -> Option<&str> {
+        let pipe = self.files.iter().find(|local| local.file.has_writer())?;
+        Some(if pipe.file.name == STDIN { "the standard input" } else { &pipe.file.name })
+    }
+
     /// Whether this machine can read all of it more than once. A download may be paid for.
     pub(crate) fn can_be_reread(&self) -> bool {
         self.urls.is_empty() && !self.has_pipes()

@@ -51,7 +51,7 @@ impl Client {
     /// A coordinator answers this even before it has caught up, and then with an earlier format than the grid's.
     async fn cluster_with_format(&self) -> Result<ClusterStatus, Error> {
         let cluster: ClusterStatus = self.get("/v1/cluster").await?;
-        if cluster.format >= FORMAT_WITH_VERSION || !cluster.stale {
+        if cluster.format >= assay_protocol::FORMATS.newest || !cluster.stale {
             return Ok(cluster);
         }
         // Only one that has caught up answers this, and the next request goes to the same.

@@ -11,7 +11,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_stated_sound,
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_can_trust_pipe,
+    check_stated_sound,
     notary::{Measured, UNREAD, parse_bearer},
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
@@ -203,6 +204,7 @@ impl Client {
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
             assume_sound: request.room.assume_sound,
+            trusted_pipe: self.trusts_pipe(input).await?,
             ..Default::default()
         };
         let mut opening =
@@ -246,6 +248,15 @@ impl Client {
     /// See [`check_stated_sound`].
     pub(crate) async fn check_doubted(&self, input: &str, is_stated: bool) -> Result<(), Error> {
         Ok(check_stated_sound(input, is_stated, self.active_format().await?)?)
+    }
+
+    /// Whether the grid must record that `input` has a pipe. It fails if the grid cannot.
+    pub(crate) async fn trusts_pipe(&self, input: &InputSource) -> Result<bool, Error> {
+        let has_pipe = input.unwatched_pipe().is_some();
+        if has_pipe {
+            check_can_trust_pipe(self.active_format().await?)?;
+        }
+        Ok(has_pipe)
     }
 
     /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are

@@ -27,6 +27,7 @@ export function heading(job) {
     ...Object.entries(job.params).map(([key, value]) => `${key.replaceAll("_", " ")} ${value}`),
     `${bytes(job.input_bytes)} in ${plural(job.input_files, "file")}`,
     job.stated_sound && "old input, sound by its submitter's word",
+    job.trusted_pipe && "piped input, whole by its submitter's word",
     job.dataset && `kept as dataset:${job.dataset}`,
     `submitted ${when(job.submitted_at)} by ${job.owner}`,
   ];

@@ -36,6 +36,8 @@ impl Assay {
         let mut command = Command::new(&self.0);
         // Otherwise a lab on an unplugged laptop would have no workers.
         command.args(args).env("ASSAY_PAUSE_ON_BATTERY", "no");
+        // The lab feeds pipes to pace an upload, and checks the result itself.
+        command.env("ASSAY_TRUST_PIPE", "1");
         command
     }
 

@@ -230,7 +230,13 @@ impl GridClient {
         args: &[String],
     ) -> Reply<String> {
         let mut command = self.command(token, via, "job submit --json --key");
-        command.arg(key).args(args).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+            .arg(key)
+            .arg("--trust-pipe")
+            .args(args)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
         let call = async {
             let Ok(mut client) = command.spawn() else { return Reply::Error("cannot run the client".into()) };
             let mut input = client.stdin.take().expect("it is piped");

@@ -46,6 +46,9 @@ impl RemainingRisk {
     /// Among the assumptions of a job that is [stated to be sound](crate::JobStatus::stated_sound).
     pub const STATED_SOUND: &str = "Release 0.5.0 or earlier, which may have read some of the input, read it rightly. A submitter \
                                     has stated so, and the grid cannot check it.";
+    /// Among the assumptions of a job that has [a trusted pipe](crate::JobStatus::trusted_pipe).
+    pub const TRUSTED_PIPE: &str = "The input that came through a pipe, or from a server that told no size, is whole. A submitter \
+                                    has stated so, and the grid cannot check it.";
 
     /// The risk that is left once every stage of `pipeline` has been proven by its method, if its input is right.
     pub fn of(pipeline: &Pipeline) -> Self {

@@ -29,7 +29,7 @@ reads_that_lose_their_room() {
     tail -n +200001 large.fa
 }
 has_granted() { assay cluster status | grep -qE "room: .* [0-9.]+ MB granted"; }
-! timeout 120 assay job submit --input-size 500MB --result-size 10MB - < <(reads_that_lose_their_room) 2>refusal ||
+! timeout 120 assay job submit --trust-pipe --input-size 500MB --result-size 10MB - < <(reads_that_lose_their_room) 2>refusal ||
     fail "a job was acknowledged with nowhere to keep its input"
 # Whether the door or a notary refuses depends on whether the disks have been measured since.
 was_refused_with() {

@@ -67,6 +67,7 @@ impl CheckArgs {
         let Self { pipeline, files, commands, sheet, repeats, mutations, seed, output } = self;
         let given = sheet.or_files(&files)?.with_commands(&commands)?;
         let input = given.inspect_locally()?;
+        commands.check_pipes(&input)?;
         let user = read(&pipeline, Risk::default(), &given, &input)?;
         let files = input.only_local("the check reads only local files and commands")?;
         repeats.check(&files)?;

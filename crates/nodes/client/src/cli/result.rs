@@ -119,6 +119,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
         "params": numeric_params(&signed.receipt.program), "inputs": signed.receipt.inputs,
         "inputs_checked": false,
         "stated_sound": signed.receipt.risk.assumptions.iter().any(|it| it == RemainingRisk::STATED_SOUND),
+        "trusted_pipe": signed.receipt.risk.assumptions.iter().any(|it| it == RemainingRisk::TRUSTED_PIPE),
         "files": verified.files, "complete": verified.files == signed.files.len(),
     });
     output.print(&verdict, show::receipt(&verified))
@@ -163,6 +164,7 @@ impl Reference {
         let (params, given) =
             (self.kmer_args.params()?, self.sheet.or_files(&self.files)?.with_commands(&self.commands)?);
         let input = given.inspect_locally()?;
+        self.commands.check_pipes(&input)?;
         let user = self.pipeline.read(Risk::default(), &given, &input)?;
         let files = input.only_local(
             "the reference reads only local files and commands, as in --from-command 'aws s3 cp s3://BUCKET/KEY -'",

@@ -149,6 +149,9 @@ pub fn status(status: &JobStatus) -> String {
     if status.stated_sound {
         about += &format!("\nassumes\t{}", RemainingRisk::STATED_SOUND);
     }
+    if status.trusted_pipe {
+        about += &format!("\nassumes\t{}", RemainingRisk::TRUSTED_PIPE);
+    }
     if status.collusion_risk > 0.0 {
         about += &format!("\nrisk of collusion\t{}", risk::chance(status.collusion_risk));
     }

@@ -82,6 +82,7 @@ impl Command {
                 let mut given = GivenInput::of_files(&files)?.with_commands(&commands)?;
                 dataset::refuse_among(&given.names)?;
                 let input = given.inspect(grid, None).await?;
+                commands.check_pipes(&input)?;
                 let client = grid.connect()?;
                 let bar = bytes_bar("uploading");
                 let adding = client.add_source((id, source), (&input, read_args.options()), catalog, &bar);

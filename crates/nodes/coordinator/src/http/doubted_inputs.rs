@@ -1,7 +1,8 @@
 //! Stored input that release 0.5.0 or earlier may have misread. The parts do not show whether it did, and a job on them would
-//! finalize a wrong root. So such a job needs its submitter's word, which its status and its receipt then repeat.
+//! finalize a wrong root. So such a job needs its submitter's word, which its status and its receipt then repeat. So does one that
+//! reads a pipe.
 
-use assay_api::{Problem, check_stated_sound};
+use assay_api::{Problem, check_can_trust_pipe, check_stated_sound};
 use assay_dataflow::{DatasetName, JobId};
 use assay_ledger::{Action, Ledger};
 
@@ -51,6 +52,15 @@ pub(super) async fn state_sound(
 ) -> Result<(), Problem> {
     if submitter.ledger.job(upload).is_none() {
         submitter.untagged().order(shared, Action::StateSound(upload)).await?;
+    }
+    Ok(())
+}
+
+/// Records that an open upload reads a pipe. The receipt of a job that exists already does not change.
+pub(super) async fn trust_pipe(shared: &Shared, submitter: &Submitter, upload: JobId) -> Result<(), Problem> {
+    check_can_trust_pipe(submitter.ledger.format())?;
+    if submitter.ledger.job(upload).is_none() {
+        submitter.untagged().order(shared, Action::TrustPipe(upload)).await?;
     }
     Ok(())
 }

@@ -63,7 +63,7 @@ pub async fn open(
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
     let (copied, input_version) = (room.copied_datasets.clone(), room.input_version);
-    let assume_sound = room.assume_sound;
+    let (assume_sound, trusted_pipe) = (room.assume_sound, room.trusted_pipe);
     let repeated =
         room.repeats_job.filter(|&id| submitter.ledger.id_of_key(&submitter.name, &key) == Some(id));
     let repeated = repeated.and_then(|id| submitter.ledger.job(id)).filter(|job| job.dataset.is_some());
@@ -98,6 +98,9 @@ pub async fn open(
     };
     if is_stated {
         doubted_inputs::state_sound(&shared, &submitter, id).await?;
+    }
+    if trusted_pipe {
+        doubted_inputs::trust_pipe(&shared, &submitter, id).await?;
     }
     if !copied.is_empty() {
         submitter.untagged().order(&shared, Action::NoteCopied(id, copied)).await?;

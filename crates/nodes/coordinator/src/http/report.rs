@@ -53,6 +53,7 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         parents: shared.replica.peek(|ledger| ledger.parents(job.id)),
         collusion_risk: shared.replica.peek(|ledger| ledger.collusion_risk(job)),
         stated_sound: shared.replica.peek(|ledger| ledger.is_stated_sound(job.id)),
+        trusted_pipe: shared.replica.peek(|ledger| ledger.has_trusted_pipe(job.id)),
         submitted_at: job.submitted,
         progress: progress(job.progress),
         stages: stages.collect(),
@@ -210,6 +211,7 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
 pub fn risk(ledger: &Ledger, job: &Job, ancestors: &[Ancestor]) -> RemainingRisk {
     let mut risk = RemainingRisk::of(&job.pipeline).inheriting(ancestors);
     risk.assumptions.extend(ledger.is_stated_sound(job.id).then(|| RemainingRisk::STATED_SOUND.into()));
+    risk.assumptions.extend(ledger.has_trusted_pipe(job.id).then(|| RemainingRisk::TRUSTED_PIPE.into()));
     risk
 }
 

@@ -74,7 +74,7 @@ pub async fn announce(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(AnnouncedSource { index, list }): Json<AnnouncedSource>,
+    Json(AnnouncedSource { index, list, trusted_pipe }): Json<AnnouncedSource>,
 ) -> JsonReply<()> {
     submitter.may_change(id)?;
     let announce = |list| Action::AnnounceSource { upload: id, index, list };
@@ -95,6 +95,8 @@ pub async fn announce(
     };
     if checked.is_err() {
         submitter.order(&shared, announce((0, 0))).await?;
+    } else if trusted_pipe {
+        doubted_inputs::trust_pipe(&shared, &submitter, id).await?;
     }
     checked.map(Json)
 }

@@ -178,7 +178,11 @@ async fn a_source_whose_files_are_too_many_with_the_others_is_refused_before_it_
         (2, 40_000, 1 << 20, None),
     ];
     for (index, files, name_bytes, refusal) in tries {
-        let source = assay_api::AnnouncedSource { index, list: assay_api::FileList { files, name_bytes } };
+        let source = assay_api::AnnouncedSource {
+            index,
+            list: assay_api::FileList { files, name_bytes },
+            trusted_pipe: false,
+        };
         assert_eq!(cause(grid.root.announce_source(id, &source).await), refusal, "{source:?}");
     }
 }

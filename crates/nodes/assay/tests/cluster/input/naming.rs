@@ -4,6 +4,7 @@ mod archives;
 mod commands;
 mod datasets;
 mod keys;
+mod pipes;
 mod refusals;
 mod repeats;
 mod seeded;
