@@ -111,9 +111,10 @@ pub enum Finding {
         /// Whether the output passed the check.
         holds: bool,
     },
-    /// In place of `Sealed`: the output claims to be longer than its inputs should make it, and was not fetched.
+    /// In place of `Sealed`: the output claims to be longer than its inputs should make it, and was not fetched. Or it unpacks
+    /// to far more than a true one is likely to, and was not read to its end.
     Oversized {
-        /// What was not fetched, as in `Sealed`.
+        /// What was refused, as in `Sealed`.
         root: Root,
     },
     /// The task's result files are in the store, and the notary holds its output.

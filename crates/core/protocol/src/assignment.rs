@@ -106,7 +106,8 @@ pub struct Assignment {
     pub tally_round: u8,
     /// For `Adjudicate`: the seal is broken, so tally each input piece and name the producers at fault.
     pub diagnose: bool,
-    /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is. For `Audit`: it waits for the workers that have its
+    /// For `Seal`: a notary's own run gave this output, so it is read however long it is. For `Adjudicate`: a notary's run gave its input, so its
+    /// temporary files have no limit. For `Audit`: it waits for the workers that have its
     /// parts, before it asks a notary. A worker of 0.8.0 ignores that.
     pub is_patient: bool,
     /// For `Seal` and `Persist`: how much of the output may be stored. More takes an [`Ask::Grow`](crate::Ask::Grow).

@@ -46,6 +46,11 @@ impl FailureKind {
         !matches!(self, Self::InputsLost | Self::Program | Self::ModuleTooLarge)
     }
 
+    /// Whether the runner had too little disk or memory.
+    pub fn is_for_want_of_room(self) -> bool {
+        matches!(self, Self::DiskFull | Self::OutputTooLarge | Self::OutOfMemory)
+    }
+
     /// An error of this kind.
     pub fn because(self, message: impl ToString) -> AttemptError {
         AttemptError { kind: self, message: message.to_string() }

@@ -219,6 +219,13 @@ pub enum Report {
         /// Its times.
         time: TimeSpent,
     },
+    /// Notaries only, from format 9 on. Its run has failed on inputs that are probably false. Next it gives that up.
+    Suspects {
+        /// The attempt.
+        attempt: AttemptId,
+        /// Those who made the inputs, by their numbers in their stage.
+        producers: Vec<u32>,
+    },
 }
 
 /// A message from a coordinator on a session.

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The versions of the session protocol that this release speaks.
-pub const PROTOCOLS: Versions = Versions { newest: 9, oldest: 8 };
+pub const PROTOCOLS: Versions = Versions { newest: 10, oldest: 8 };
 
 /// The first protocol in which a worker can be assigned a [`Prefetch`](crate::AttemptKind::Prefetch) of a mapper's input.
 pub const SPLIT_COPIES_SINCE: u32 = 9;

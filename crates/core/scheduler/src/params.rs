@@ -295,6 +295,8 @@ pub const SPLITS_PER_WORKER: usize = 128;
 pub const WORKER_FAILURES_MAX: u8 = 5;
 /// Even a notary's failure that looks permanent is retried for about ten minutes, in case it was taken for the wrong kind.
 pub const NOTARY_FAILURES_MAX: u8 = 26;
+/// An output is checked once notaries have failed to read it this often, which takes about eight seconds of back-offs.
+pub const FAILED_READS_MAX: u8 = 6;
 pub const RETRY_DELAY_MIN: Duration = millis(250);
 pub const RETRY_DELAY_MAX: Duration = seconds(30);
 /// When many seals break, one mapper is the likely cause of all. Reading more tables would only waste the link.

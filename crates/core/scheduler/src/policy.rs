@@ -35,6 +35,7 @@ pub(crate) mod shuffle;
 pub(crate) mod sources;
 pub(crate) mod splits;
 mod standing;
+pub(crate) mod suspects;
 pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;

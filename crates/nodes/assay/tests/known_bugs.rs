@@ -307,3 +307,8 @@ fn a_dataset_does_not_expire_while_its_job_waits_for_room() {
 fn a_host_with_a_new_disk_serves_nothing_that_was_barred_before_a_restore() {
     play("new-disk-serves-before-recall", None);
 }
+
+#[test]
+fn a_false_table_that_fills_every_disk_stops_no_job() {
+    play("swollen-output-stops-job", None);
+}

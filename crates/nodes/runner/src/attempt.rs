@@ -26,7 +26,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeldOutput, KernelOutcome,
+    HeldOutput, KernelOutcome, ScratchLimit,
     error::StepError,
     fair_cpu::{Bounds, Lender},
     fetch::{Fetcher, SourceUpdate, Sources},
@@ -52,6 +52,7 @@ pub struct Attempt {
     /// The roots of the outputs that fetched ones may take the place of.
     superseded: BTreeMap<TaskId, Root>,
     spent: Arc<Mutex<TimeSpent>>,
+    scratch_limit: Arc<ScratchLimit>,
 }
 
 /// A task's inputs, in their producers' order.
@@ -98,6 +99,7 @@ impl Attempt {
             attachment_cache: OnceLock::new(),
             superseded: BTreeMap::new(),
             spent: Arc::default(),
+            scratch_limit: Arc::new(ScratchLimit::none()),
             assignment: Arc::new(assignment),
             capability,
             node,
@@ -322,6 +324,16 @@ impl Attempt {
         None
     }
 
+    /// Tells the leader something at once.
+    pub fn report(&self, report: Report) {
+        self.node.attempt_table.send(report);
+    }
+
+    /// The limit on the temporary files of what it runs and computes.
+    pub fn scratch_limit(&self) -> &ScratchLimit {
+        &self.scratch_limit
+    }
+
     /// Waits for a core, and runs `work` with the job's program on a thread that may block. A panic is an error.
     ///
     /// A user's code in that program is paused while other jobs are due the core, and is stopped if the
@@ -337,12 +349,13 @@ impl Attempt {
         &self,
         work: impl FnOnce(&dyn Program, &Workspace, Lender) -> R + Send + 'static,
     ) -> io::Result<R> {
-        let (program, node) = (self.program().await?, self.node.clone());
+        let (program, node, limit) = (self.program().await?, self.node.clone(), self.scratch_limit.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
+            let allowed = limit.allocate(bytes)?;
             // The lease lasts as long as its file, and the block is written at once.
             node.output_store.allocate_disk(bytes).map(|mut lease| {
                 lease.note_written();
-                lease
+                (allowed, lease)
             })
         });
         let (Assignment { job, task, kind, pipeline, .. }, limits) = (&*self.assignment, self.node.limits());
@@ -501,11 +514,6 @@ impl Attempt {
     pub async fn store_forgery(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
         tokio::task::spawn_blocking(move || node.output_store.put(&job_outputs, task, None, pieces)).await?
-    }
-
-    /// Says anything at all, at once.
-    pub fn report(&self, report: Report) {
-        self.node.attempt_table.send(report);
     }
 
     /// Waits to hear of every source, and fetches none. Gives the manifest that an honest run would sign.

@@ -15,6 +15,8 @@ pub(crate) enum StepError {
     DiskLimit { wanted_bytes: u64, limit_bytes: u64 },
     #[error("the output has come to {} MB, and the disk has no room for more", bytes / 1_000_000)]
     OutputTooLarge { bytes: u64 },
+    #[error("what it reads is unproven, and unpacks to over {} MB", limit_bytes / 1_000_000)]
+    Swollen { limit_bytes: u64 },
     #[error("no notary could answer: {last_cause}")]
     NotariesUnavailable { last_cause: String },
     #[error("a notary gave the wrong table")]
@@ -48,7 +50,7 @@ impl From<StepError> for AttemptError {
             Displaced => FailureKind::OutOfMemory,
             NotariesUnavailable { .. } | WrongTable => FailureKind::Unavailable,
             Paused | TimeLimit(_) | Cancelled | Overtaken => FailureKind::Machine,
-            Panicked | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,
+            Panicked | Swollen { .. } | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,
         };
         kind.because(error)
     }

@@ -52,3 +52,8 @@ const _: () = {
     assert!(ASK_EVERY_WHILE_LOST.as_millis() < ASK_EVERY_IN_DOUBT.as_millis());
     assert!(ASK_EVERY_IN_DOUBT.as_millis() < ASK_EVERY.as_millis());
 };
+
+/// A read of unproven bytes may write this many times their size in temporary files (journal/reads-of-unproven-bytes.md).
+pub const SCRATCH_OVER_READ_MAX: u64 = 16;
+/// It may always write so much, which harms no disk.
+pub const SCRATCH_BYTES_MIN: u64 = 64 << 20;

@@ -66,12 +66,16 @@ impl Sim {
     }
 
     pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {
-        let node = &mut self.nodes[who];
+        let node = &self.nodes[who];
         let Some(SimAttempt { assignment, .. }) = node.attempts.get(&id) else { return };
         if node.behaviour.stalls_at(assignment.task) {
             return;
         }
         let assignment = assignment.clone();
+        if self.reads_swollen_bytes(who, id) {
+            return self.give_up(who, id, FailureKind::DiskFull);
+        }
+        let node = &mut self.nodes[who];
         let must_hold = assignment.kind.runs_kernel() || assignment.kind == AttemptKind::Copy;
         let bytes =
             if must_hold { self.jobs[&assignment.job].kept_bytes(&assignment, assignment.task) } else { 0 };
@@ -121,6 +125,23 @@ impl Sim {
         attempt.report = Some(report.clone());
         self.nodes[who].attempts.insert(id, attempt);
         self.report(who, report);
+    }
+
+    /// If a notary's run of a reducer does, it names the mappers whose pieces do not tally.
+    fn reads_swollen_bytes(&mut self, who: NodeIndex, id: AttemptId) -> bool {
+        let SimAttempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let Assignment { job, task, kind, ref pipeline, .. } = *assignment;
+        if kind == AttemptKind::Seal {
+            return fetch
+                .roots()
+                .any(|root| self.jobs[&job].flaws(root).any(|(_, flaw)| flaw == data::SWOLLEN));
+        }
+        let is_swollen = kind.runs_kernel() && fetch.flaws().any(|(_, flaw)| flaw == data::SWOLLEN);
+        if is_swollen && kind == AttemptKind::Adjudicate && pipeline.is_sealed_against_input(task.stage) {
+            let producers = fetch.flaws().filter(|&(_, flaw)| is_harmful(flaw)).map(|(at, _)| at).collect();
+            self.report(who, Report::Suspects { attempt: id, producers });
+        }
+        is_swollen
     }
 
     fn report_large_pieces(&mut self, who: NodeIndex, &Assignment { job, task, attempt, .. }: &Assignment) {

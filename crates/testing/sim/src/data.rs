@@ -32,6 +32,9 @@ pub(crate) const fn unknown(times: u16) -> PieceFlaw {
     NAMED_FLAWS + times as u64
 }
 
+/// A flaw that unpacks to more than any disk holds. A kernel or a seal that reads it fills its own, but it can be tallied as a stream.
+pub(crate) const SWOLLEN: PieceFlaw = NAMED_FLAWS - 1;
+
 /// Whether nobody can ever deliver a piece.
 pub(crate) fn is_unknown(flaw: PieceFlaw) -> bool {
     (NAMED_FLAWS..RESPELLED).contains(&flaw)

@@ -91,6 +91,8 @@ pub enum Forgery {
     Respelled,
     /// Bytes that are many times too long.
     Padded,
+    /// Bytes of the usual length, which unpack to more than their reader's disk holds.
+    Swollen,
     /// A hash that no bytes have, with this many times the true length.
     Unknown(u16),
 }
@@ -362,6 +364,7 @@ impl Sim {
             Forgery::Malformed => (data::MALFORMED, count),
             Forgery::Respelled => (data::RESPELLED, count),
             Forgery::Padded => (data::PADDED, pieces),
+            Forgery::Swollen => (data::SWOLLEN, count),
             Forgery::Unknown(times) => (data::unknown(times), count),
         };
         let spoiled = index::sample(&mut self.rng, pieces as usize, count.min(pieces) as usize);

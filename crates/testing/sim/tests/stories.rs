@@ -508,12 +508,27 @@ fn store_outage(kind: FailureKind, stage: u8) -> (Sim, JobId) {
 
 #[test]
 fn an_outage_of_hours_is_waited_out_and_leaves_no_work_to_the_notaries() {
-    for (kind, stage) in (0..3).flat_map(|at| [(FailureKind::Unavailable, at), (FailureKind::DiskFull, at)]) {
-        let (mut grid, job) = store_outage(kind, stage);
-        assert_eq!(grid.job(job).ending, None, "{kind:?} in stage {stage}");
+    for stage in 0..3 {
+        let (mut grid, job) = store_outage(FailureKind::Unavailable, stage);
+        assert_eq!(grid.job(job).ending, None, "in stage {stage}");
         finish(&mut grid, job);
         assert!(grid.is_right(job));
         assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
+    }
+}
+
+/// A false output can fill a disk, so the notaries check what they cannot read. That ends with its cause, and costs no mapper.
+#[test]
+fn disks_that_are_full_for_hours_are_waited_for_and_then_leave_no_work_to_the_notaries() {
+    for stage in 0..3 {
+        let (mut grid, job) = store_outage(FailureKind::DiskFull, stage);
+        assert_eq!(grid.job(job).ending, None, "in stage {stage}");
+        let checked = grid.job(job).progress.notary_runs;
+        finish(&mut grid, job);
+        assert!(grid.is_right(job));
+        let progress = grid.job(job).progress;
+        assert_eq!(progress.notary_runs, checked + 1, "only summarize is left for the notaries to run");
+        assert_eq!((progress.recomputed, progress.regenerated), (0, 0), "in stage {stage}");
     }
 }
 

@@ -8,8 +8,8 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use super::laps;
 use crate::{
     Outage, ProposalId, backstop,
-    params::{CLAIMS_MAX, SAMPLES_TRUSTED},
-    policy::{claims, estimate, redo, retry, verdicts},
+    params::{CLAIMS_MAX, FAILED_READS_MAX, SAMPLES_TRUSTED},
+    policy::{claims, estimate, redo, retry, suspects, verdicts},
     standstill,
     state::{AttemptState, Excuse, SlotPool, State},
     step::{
@@ -59,6 +59,9 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             ledger.running_job(job).into_iter().for_each(|job| standstill::note_outcome(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| withheld::note_outcome(state, job, id));
             ledger.running_job(job).into_iter().for_each(|job| laps::note_outcome(state, job, id));
+            if let Some(job) = ledger.running_job(job).filter(|_| pool == SlotPool::Notary) {
+                suspects::acquit(state, job, task, kind);
+            }
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
             state.fleet.update(runner, |runner| {
@@ -166,7 +169,9 @@ pub(super) fn gave_up(
     id: AttemptId,
     error: AttemptError,
 ) {
-    let Some(&AttemptState { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
+    let Some(&AttemptState { job, task, kind, pool, started, has_suspects, .. }) =
+        attempts::open(state, runner, id)
+    else {
         return;
     };
     let is_outage = error.kind == FailureKind::Unavailable;
@@ -179,9 +184,16 @@ pub(super) fn gave_up(
         standstill::note_failure(state, id, error.kind, lacked_room);
         return state.end_attempt(id);
     }
+    let reads_suspects = pool == SlotPool::Notary
+        && suspects::may_cause(error.kind)
+        && ledger.running_job(job).is_some_and(|job| {
+            let read = suspects::read_by(job, task, kind);
+            read.iter().for_each(|&output| suspects::note(state, job, output, 1));
+            !read.is_empty() || has_suspects
+        });
     let full_disk = ledger
         .running_job(job)
-        .filter(|job| lacked_room && !(is_outage && job.waits_for_room()))
+        .filter(|job| lacked_room && !has_suspects && !(is_outage && job.waits_for_room()))
         .map(|job| eviction::on_full_disk(state, ledger, job, id));
     if full_disk == Some(FullDisk::PassHalved) {
         return state.end_attempt(id);
@@ -197,7 +209,7 @@ pub(super) fn gave_up(
     }
     if is_outage && retry::is_outage_believed(state, job) {
         probation::excuse_outage_claims(state);
-    } else if full_disk.is_none_or(|meaning| meaning == FullDisk::FitsElsewhere) {
+    } else if !has_suspects && full_disk.is_none_or(|meaning| meaning == FullDisk::FitsElsewhere) {
         let excuse = if is_outage { Excuse::OutageClaim } else { Excuse::None };
         state.fleet.blame(runner, state.now, state.now - started, excuse);
     }
@@ -225,7 +237,8 @@ pub(super) fn gave_up(
             let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
             state.propose_once(ProposalId::Grow(job.id), grow);
         } else if is_scratch_too_large
-            || !(lacked_room && (were_others_in_the_way || can_do_without_room))
+            || !reads_suspects
+                && !(lacked_room && (were_others_in_the_way || can_do_without_room))
                 && state
                     .fleet
                     .get(runner)
@@ -241,9 +254,7 @@ pub(super) fn gave_up(
             }
         }
     }
-    let counts = !error.kind.is_transient()
-        || retry::may_be_padded(state, job, task, kind, error.kind)
-        || retry::may_unpack_to_too_much(job, task, kind, error.kind);
+    let counts = !error.kind.is_transient() && !reads_suspects;
     if kind.is_joint_seal(&job.pipeline, task) {
         state.wake_readers(job, task);
     }
@@ -252,11 +263,17 @@ pub(super) fn gave_up(
     soft.retries = soft.retries.saturating_add(1);
     soft.notary_failures = soft.notary_failures.saturating_add(counts.into());
     if error.kind.is_transient() {
+        let error = match reads_suspects {
+            true => error.kind.because(format!(
+                "{error} (a worker's false output can cause that, so what it read is being checked)"
+            )),
+            false => error,
+        };
         note_outage(state, job, error, pool == SlotPool::Notary);
         if pool == SlotPool::Notary {
             state.job_mut(job.id).outage_task = Some(task);
         }
-    } else if soft.notary_failures >= failures_max && !retry::reads_unproven_input(job, task) {
+    } else if counts && soft.notary_failures >= failures_max && !retry::reads_unproven_input(job, task) {
         let stage = &job.pipeline.stage(task.stage).name;
         let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);
         state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
@@ -278,6 +295,25 @@ fn why_too_large(job: &Job, task: TaskId, error: &AttemptError, is_scratch: bool
              Have the task write less, or ask the operator for more room"
         ),
     }
+}
+
+/// A notary's run has failed, and it names the inputs that are probably why.
+pub(super) fn name_suspects(
+    state: &mut State,
+    ledger: &Ledger,
+    notary: NodeId,
+    id: AttemptId,
+    producers: &[u32],
+) {
+    let Some(&AttemptState { job, task, pool: SlotPool::Notary, .. }) = attempts::open(state, notary, id)
+    else {
+        return;
+    };
+    let Some(job) = ledger.running_job(job) else { return };
+    for named in job.pipeline.producers(task).filter(|it| producers.contains(&it.index)) {
+        suspects::note(state, job, named, FAILED_READS_MAX);
+    }
+    state.attempts.entry(id).and_modify(|attempt| attempt.has_suspects = true);
 }
 
 /// A notary has had no room for something that an attempt writes.

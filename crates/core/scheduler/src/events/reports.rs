@@ -69,6 +69,9 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::GaveUp { attempt, error } => outcomes::gave_up(state, ledger, runner, attempt, error),
         Report::NoRoom { attempt, upload_bytes } => outcomes::no_room(state, runner, attempt, upload_bytes),
+        Report::Suspects { attempt, producers } => {
+            outcomes::name_suspects(state, ledger, runner, attempt, &producers)
+        }
         Report::StoreFull { job, bytes } => eviction::on_full_store(state, ledger, runner, job, bytes),
         Report::Progress(reports) => {
             for Progress { attempt, missing } in reports {

@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{outflow, outsized, passes, seals, shuffle};
+use super::{outflow, outsized, passes, seals, shuffle, suspects};
 use crate::{
     params::WORKER_FAILURES_MAX,
     state::{AttemptState, RunsOn, SlotPool, State},
@@ -55,11 +55,7 @@ impl TaskNeeds {
                 || soft.runs_without_room == 0 && is_better_on_a_notary()
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
-        let is_unreadable = read.is_some() && seals::keeps_failing(state, job, id)
-            || seals::is_unreadable_member(state, job, id)
-            || seals::has_failing_member(state, job, id);
-        let read = read.filter(|_| !is_unreadable);
-        let is_verdict = needs_adjudication(job, id) || is_unreadable && !task.adjudicated;
+        let is_verdict = needs_adjudication(job, id) || suspects::is_suspect(state, job, id);
         let run = if is_verdict {
             Some(AttemptKind::Adjudicate)
         } else if task.status != OutputStatus::Current {
@@ -118,6 +114,7 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
         || kind == AttemptKind::Restore && !state.takeover.unread_pages.is_empty()
         || outflow::holds_back(state, job, id, kind)
         || seals::awaits_diagnosis(state, job, id, kind)
+        || suspects::awaits_turn(state, job, id, kind)
         || seals::awaits_copy_of_input(state, job, id, kind)
         || awaits_repairs(job, id, kind)
         || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && outsized::must_come_first(job, id);

@@ -69,36 +69,9 @@ pub(crate) fn forget_back_offs(state: &mut State) {
 }
 
 /// Whether a notary may have run out of room because the output that it read is a lie, and far too large.
-pub(crate) fn may_be_padded(
-    state: &State,
-    job: &Job,
-    task: TaskId,
-    kind: AttemptKind,
-    failure: FailureKind,
-) -> bool {
+pub(crate) fn may_be_padded(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> bool {
     let credible = HARMLESS_BYTES.max(estimate::credible_bytes(state, job, task));
-    matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory)
-        && !kind.runs_kernel()
-        && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
-}
-
-/// Whether a joint seal may have run out of room because a worker's witness unpacks to far more than a true one does. No size shows that.
-///
-/// The disk may as well be full of other things, so unlike for a padded output, room is still made.
-pub(crate) fn may_unpack_to_too_much(
-    job: &Job,
-    task: TaskId,
-    kind: AttemptKind,
-    failure: FailureKind,
-) -> bool {
-    let is_workers_packed = |member| {
-        let table = job.task(member).output.as_ref().and_then(|output| output.table.as_ref());
-        !job.task(member).adjudicated
-            && table.is_some_and(|it| job.pipeline.restored_piece(member, it).is_some())
-    };
-    matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory)
-        && kind.is_joint_seal(&job.pipeline, task)
-        && job.pipeline.consumers(task).any(is_workers_packed)
+    !kind.runs_kernel() && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
 }
 
 /// Whether a notary has failed because the true output of a user's task is too large for its disk, and not because that is

@@ -8,7 +8,7 @@ use assay_ledger::{Job, SealState};
 use assay_protocol::AttemptKind;
 
 use crate::{
-    params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX},
+    params::BROKEN_SEALS_TOLERATED,
     state::{RunnerState, SlotPool, State},
 };
 
@@ -92,28 +92,6 @@ pub(crate) fn sealer_to_copy(state: &State, job: &Job, member: TaskId) -> Option
     let sealer = job.pipeline.joint_sealer(member).filter(|_| reads_from_a_suspect(state, job, member))?;
     let mut workers = state.fleet.ranked(job.id, SlotPool::of(job, sealer, AttemptKind::Restore));
     workers.any(|worker| state.holders(job, sealer).all(|it| it.id() != worker.id())).then_some(sealer)
-}
-
-/// Whether notaries keep failing to read for this task. A false output may be the very reason, so they run whatever they were to
-/// read, long before such failures would fail the job.
-pub(crate) fn keeps_failing(state: &State, job: &Job, id: TaskId) -> bool {
-    state.task(job.id, id).notary_failures >= NOTARY_FAILURES_MAX / 2 && !job.seals_only_notaries_runs(id)
-}
-
-/// Whether this is a member of a seal that [`keeps_failing`], although a notary has run its sealer.
-pub(crate) fn is_unreadable_member(state: &State, job: &Job, id: TaskId) -> bool {
-    let is_failing = |sealer| job.task(sealer).adjudicated && keeps_failing(state, job, sealer);
-    will_read(job, id) && job.pipeline.joint_sealer(id).is_some_and(is_failing)
-}
-
-/// Whether notaries keep failing to run a member of this sealer. Its seal waits for all of them, so if a false table is the cause, only
-/// a notary's run of the sealer would show it.
-pub(crate) fn has_failing_member(state: &State, job: &Job, id: TaskId) -> bool {
-    let is_failing = |member| state.task(job.id, member).notary_failures >= NOTARY_FAILURES_MAX / 4;
-    job.pipeline.has_joint_seals(id.stage)
-        && !job.task(id).adjudicated
-        && !job.is_sealed(id)
-        && job.pipeline.consumers(id).any(is_failing)
 }
 
 /// Whether an attempt should wait because the stage's seals are breaking. One lying mapper may be the cause of all, so

@@ -18,6 +18,7 @@ mod probation;
 mod redo;
 mod retry;
 mod standstill;
+mod suspects;
 mod sybils;
 mod takeover;
 mod unpacked;

@@ -64,6 +64,11 @@ pub(crate) fn is_read_at_any_length(state: &State, job: &Job, id: TaskId) -> boo
     job.seals_only_notaries_runs(id) || waived.is_some_and(|&root| job.sealed_root(id) == Some(root))
 }
 
+/// Whether the task is a member of a joint seal, and a notary has made what it reads.
+pub(crate) fn reads_a_notarys_run(job: &Job, id: TaskId) -> bool {
+    job.pipeline.joint_sealer(id).is_some_and(|sealer| job.task(sealer).adjudicated)
+}
+
 /// The `plan` of an attempt's capability. No later leader may adopt one that keeps nothing, since it would take its notary for a holder.
 pub(crate) fn plan_of(state: &State, job: &Job, attempt: &AttemptState) -> PlanId {
     let plan = passes::mix_into(state, job, attempt.task, job.plan_id());

@@ -54,6 +54,8 @@ pub(crate) struct AttemptState {
     pub is_late: bool,
     /// Its notary has said that it lacks room. If it succeeds all the same, the notary keeps no copy of the output.
     pub lacks_room: bool,
+    /// Its notary has named inputs that are probably false, so its failure says nothing of its own task.
+    pub has_suspects: bool,
     /// Its notary is to find the output's root, and keep none of its pieces (`policy::verdicts`).
     pub keeps_nothing: bool,
     /// Its outcome is on its way into the log.

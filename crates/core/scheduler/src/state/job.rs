@@ -222,6 +222,8 @@ pub(crate) struct TaskState {
     /// How many answers the ledger has refused, and the scheduler has forgiven.
     pub stale_answers: u8,
     pub notary_failures: u8,
+    /// How often notaries have failed to read the output with this root (`policy::suspects`).
+    pub failed_reads: Option<(Root, u8)>,
     /// How often it has backed off, and the time before which nobody tries again.
     pub retries: u8,
     /// A notary has had no room for it, and none to come.

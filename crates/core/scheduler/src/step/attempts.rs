@@ -135,6 +135,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
         is_patient: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task)
+            || kind == AttemptKind::Adjudicate && verdicts::reads_a_notarys_run(job, task)
             || kind == AttemptKind::Audit && splits::are_auditors_patient(state, job, task),
         granted_bytes: seals::outputs_read(job, task, kind)
             .map(|it| job.granted_bytes(it))
@@ -187,6 +188,7 @@ pub(crate) fn begin(
         starved_since: None,
         is_late: false,
         lacks_room: false,
+        has_suspects: false,
         keeps_nothing: false,
         is_reported: false,
         fuel: None,

@@ -3,7 +3,7 @@
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Job, Ledger, scratch_bytes};
-use assay_protocol::{AttemptId, AttemptKind, FailureKind, ToRunner};
+use assay_protocol::{AttemptId, AttemptKind, ToRunner};
 
 use crate::{
     ProposalId,
@@ -31,8 +31,7 @@ pub(crate) enum FullDisk {
 pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) -> FullDisk {
     let AttemptState { task, kind, pool, runner, cost, keeps_nothing, .. } = state.attempts[&id];
     // The size of an output that may be padded is only its worker's word.
-    if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
-    {
+    if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind) {
         make_room(state, ledger, runner, job.id, cost.disk);
         if pool == SlotPool::Notary && !was_cleared_during(state, id) {
             let now = state.now;

@@ -96,6 +96,7 @@ pub(crate) fn validate_report(
         | Report::Passed(_)
         | Report::NoRoom { .. }
         | Report::StoreFull { .. }
+        | Report::Suspects { .. }
         | Report::Saved(_)
         | Report::UplinkTimed { .. }
         | Report::LinkLimit(_)

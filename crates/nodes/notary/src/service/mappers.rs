@@ -1,7 +1,7 @@
 //! Checking mappers' pieces against the tallies that their input parts imply.
 //!
 //! - A *spot check* reads a few pieces of one mapper, to catch a lie that affects many reducers before they read it.
-//! - A *diagnosis* reads every mapper's piece for one reducer, to find out why that reducer's seal broke.
+//! - A *diagnosis* reads every mapper's piece for one reducer, to find out why that reducer's seal broke, or its run failed.
 //!
 //! Neither convicts anybody. They only say whose task a notary should run.
 
@@ -55,15 +55,14 @@ impl Notary {
         Ok(Finding::SpotChecked { root, passed })
     }
 
-    /// The mappers whose piece for this task does not tally. Later stages need no diagnosis, as their producers have
-    /// seals of their own.
+    /// The mappers whose piece for this task does not tally. It is `None` for later stages, whose producers have seals of their own.
     pub(super) async fn diagnose(
         &self,
         attempt: &Attempt,
         inputs: &TaskInputs,
     ) -> Result<Option<Vec<u32>>, Error> {
-        let Assignment { job, task, ref pipeline, tally_round, diagnose, .. } = *attempt.assignment();
-        if !diagnose || !pipeline.is_sealed_against_input(task.stage) {
+        let Assignment { job, task, ref pipeline, tally_round, .. } = *attempt.assignment();
+        if !pipeline.is_sealed_against_input(task.stage) {
             return Ok(None);
         }
         let (job, keys) = (&self.job(job).await?, &self.tally_keys(job, tally_round)?);

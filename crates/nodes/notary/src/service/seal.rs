@@ -7,7 +7,10 @@
 //! so one that a refused save had left behind would take up a full disk until its job ended. If that copy has no room, the
 //! notary does without it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    ops::ControlFlow::{self, Break, Continue},
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
 use assay_commitment::{Piece, PieceTable, Root};
 use assay_dataflow::{Extra, ProofMethod, TaskId};
@@ -60,10 +63,9 @@ impl Notary {
             tracing::warn!(job = %job.id, ?task, %root, bytes = table.bytes(), bytes_max, "an output is too long");
             return Ok(Finding::Oversized { root });
         }
-        let Some((implied, pieces)) = examine(attempt, &keys, basis, pieces).await? else {
-            tracing::warn!(job = %job.id, ?task, %root, "a seal is broken");
-            self.metrics.seals_broken.inc();
-            return Ok(Finding::Sealed { root, tally_round, holds: false });
+        let (implied, pieces) = match self.check(attempt, &keys, basis, root, pieces).await? {
+            Continue(passed) => passed,
+            Break(finding) => return Ok(finding),
         };
         let next = job.pipeline.consumer_stage(task.stage);
         match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
@@ -100,12 +102,10 @@ impl Notary {
             .map(|(member, it)| pipeline.restored_bytes(member, &it.table));
         let restored_bytes = restored.fold(0, u64::saturating_add);
         let pieces = outputs.into_iter().flat_map(|output| output.pieces).collect();
-        let Some((_, pieces)) = examine(attempt, keys, Basis::JointTally(expected), pieces).await? else {
-            tracing::warn!(%job, ?task, %root, "a seal is broken");
-            self.metrics.seals_broken.inc();
-            return Ok(Finding::Sealed { root, tally_round, holds: false });
+        let mut pieces = match self.check(attempt, keys, Basis::JointTally(expected), root, pieces).await? {
+            Continue((_, pieces)) => pieces.into_iter(),
+            Break(finding) => return Ok(finding),
         };
-        let mut pieces = pieces.into_iter();
         let output_of =
             |member| (member, Vec::from_iter(pieces.by_ref().take(pipeline.pieces(member) as usize)));
         let members: Vec<_> = pipeline.consumers(task).map(output_of).collect();
@@ -120,6 +120,34 @@ impl Notary {
         }
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
+    }
+
+    /// What [`examine`] gives for an output that passes, or else the finding against it.
+    async fn check(
+        &self,
+        attempt: &Attempt,
+        keys: &TallyKeys,
+        basis: Basis,
+        root: Root,
+        pieces: Vec<Piece>,
+    ) -> Result<ControlFlow<Finding, (Vec<Tally>, Vec<Piece>)>, Error> {
+        let Assignment { job, task, tally_round, is_patient, .. } = *attempt.assignment();
+        if !is_patient {
+            attempt.scratch_limit().set_for(&pieces);
+        }
+        let examined = examine(attempt, keys, basis, pieces).await;
+        if attempt.scratch_limit().lift() {
+            tracing::warn!(%job, ?task, %root, "an output unpacks to too much");
+            return Ok(Break(Finding::Oversized { root }));
+        }
+        Ok(examined?.map_or_else(
+            || {
+                tracing::warn!(%job, ?task, %root, "a seal is broken");
+                self.metrics.seals_broken.inc();
+                Break(Finding::Sealed { root, tally_round, holds: false })
+            },
+            Continue,
+        ))
     }
 
     pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {

@@ -4,7 +4,7 @@
 //! while there is room. Memory and disk both have a budget. Outputs are never evicted, since others rely on
 //! them: when the disk's budget is spent, the attempt that wanted more is given up.
 
-mod budget;
+pub(crate) mod budget;
 mod input_cache;
 mod leftovers;
 mod output;

@@ -163,3 +163,15 @@ fn three_accounts_in_twenty_three_do_not_need_the_backstop() {
     let outcomes = [557, 320, 1, 10, 27].map(reading_nothing_and_hoarding);
     assert!(outcomes.iter().all(|it| it.rescues == 0), "it took the backstop: {outcomes:?}");
 }
+
+/// A mapper's piece, a table or a shard of the usual length can unpack to more than any disk holds.
+#[test]
+fn an_output_that_fills_its_readers_disks_stops_no_job() {
+    for (scenario, stage) in
+        [Scenario::Small, Scenario::Uneven].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
+    {
+        let lie = in_stage(stage, Act::Forge(Forgery::Swollen, 1));
+        let took = longest(scenario, stage, &[lie]);
+        assert!(took < Duration::from_secs(120), "{took:?} in stage {stage} of {scenario:?}");
+    }
+}

@@ -50,16 +50,19 @@ fn disks_that_are_full_of_another_jobs_outputs_are_waited_for() {
     );
 }
 
+/// Its length does not show what it unpacks to.
 #[test]
-fn an_output_that_fills_the_notaries_disks_is_doubted_only_if_it_is_far_larger_than_its_input() {
-    let is_adjudicated = |times_the_input: u64| {
+fn an_output_that_fills_the_notaries_disks_is_doubted_whatever_its_length_and_none_is_in_an_outage() {
+    let is_adjudicated = |times_the_input: u64, fault| {
         let (mut grid, mut model) = (grid_of(3, MachineModel::NOTARY), job(2e7, 1, 1));
         model.stages[1].forward_bytes = times_the_input * model.input_bytes;
         let job = grid.submit(model);
-        grid.set_store_fault(Some(FailureKind::DiskFull));
+        grid.set_store_fault(Some(fault));
         grid.run_until(HOUR / 2, |grid| !attempts(grid, job, 1, AttemptKind::Adjudicate).is_empty())
     };
-    assert!(is_adjudicated(20) && !is_adjudicated(2));
+    for times in [2, 20] {
+        assert!(is_adjudicated(times, FailureKind::DiskFull) && !is_adjudicated(times, FailureKind::Unavailable));
+    }
 }
 
 #[test]

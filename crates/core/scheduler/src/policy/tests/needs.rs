@@ -137,7 +137,9 @@ fn a_table_is_made_by_a_notary_if_notaries_cannot_run_a_task_that_reads_it() {
     let mut fixture = Fixture::new(plan);
     (0..2).for_each(|stage| fixture.commit_stage(stage));
     let runs = [1, 10].map(|failures| {
-        fixture.state.task_mut(JOB, SHARD).notary_failures = failures;
+        for _ in 0..failures {
+            fixture.fail_on_notary(SHARD, AttemptKind::Adjudicate, assay_protocol::FailureKind::Program);
+        }
         crate::policy::needs::TaskNeeds::of(&fixture.state, &fixture.job, REDUCER).run
     });
     assert_eq!(runs, [None, Some(AttemptKind::Adjudicate)]);

@@ -205,26 +205,6 @@ fn a_run_in_a_workers_place_fails_a_job_for_room_only_if_notaries_need_its_outpu
     }
 }
 
-/// A false packed witness of the usual size can unpack to more than a notary has room to sort.
-#[test]
-fn a_joint_seal_that_keeps_filling_the_disk_has_its_tasks_run_by_a_notary() {
-    let runs = [FailureKind::Program, FailureKind::DiskFull].map(|failure| {
-        let mut plan = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::JointSeal]);
-        plan.stages[2].extras.extend([Extra::Witness, Extra::Witness]);
-        let mut fixture = Fixture::new(plan);
-        (0..3).for_each(|stage| fixture.commit_stage(stage));
-        (1..=200).find(|_| {
-            let attempt = fixture.begin(NOTARY, REDUCER, AttemptKind::Seal);
-            let report = Report::GaveUp { attempt, error: failure.because("the sort has no room") };
-            let event = SchedulerEvent::Report { runner: node(NOTARY), report };
-            events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
-            let needs = crate::policy::needs::TaskNeeds::of(&fixture.state, &fixture.job, REDUCER);
-            needs.run == Some(AttemptKind::Adjudicate)
-        })
-    });
-    assert_eq!(runs, [Some(13); 2], "failed seals until a notary runs the reducer");
-}
-
 #[test]
 fn a_job_fails_if_a_notary_must_run_a_task_whose_scratch_files_fit_on_no_notarys_disk() {
     let has_failed = [DISK_BYTES, DISK_BYTES + 1].map(|scratch_bytes| {
