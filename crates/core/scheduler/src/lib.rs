@@ -25,7 +25,7 @@
 //! The two guards are there in case the policies are wrong or fooled. `standstill` notices within minutes that a whole job has stopped, and
 //! makes it move. `backstop` gives each task a far longer deadline that no worker can move, which bounds a job that only crawls.
 //!
-//! `activity`, `workload`, `forecast` and `stopwatch` stand apart: they only report to people, and no decision reads them.
+//! `activity`, `workload`, `forecast`, `stopwatch` and `waste` stand apart: they only report to people, and no decision reads them.
 
 #![warn(missing_docs)]
 
@@ -43,6 +43,7 @@ mod state;
 mod step;
 mod stopwatch;
 mod throughput;
+mod waste;
 mod workload;
 
 use std::time::Duration;
@@ -62,6 +63,7 @@ pub use standstill::note::Standstill;
 use state::State;
 pub use state::{Awaited, WaitReason};
 pub use stopwatch::{Lap, Laps};
+pub use waste::{Discard, DiscardRule};
 
 /// The scheduler of one leader's term.
 pub struct Scheduler {
@@ -153,6 +155,11 @@ impl Scheduler {
     /// How many attempts the backstop and the rule of progress have added since the last call, because nothing else had ended a wait in time.
     pub fn take_rescues(&mut self) -> u32 {
         std::mem::take(&mut self.state.rescues)
+    }
+
+    /// The outputs and the notaries that have been given up since the last call.
+    pub fn take_discards(&mut self) -> Vec<Discard> {
+        std::mem::take(&mut self.state.discards)
     }
 
     /// The parts of tasks' lives that have ended since the last call.

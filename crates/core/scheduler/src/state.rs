@@ -116,6 +116,8 @@ pub(crate) struct State {
     pub forwarded_bytes: u64,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
+    /// What has been given up since its owner last asked.
+    pub discards: Vec<crate::Discard>,
     /// Likewise, for `job profile`.
     pub laps: Laps,
     /// When the waits and the accounts are next noted for this leader's successor.
@@ -158,6 +160,7 @@ impl State {
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
             rescues: 0,
+            discards: Vec::new(),
             laps: Vec::new(),
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,

@@ -1,9 +1,11 @@
 //! What this process has counted. `scrape` reads all else from the ledger and the view.
 
+use assay_scheduler::Discard;
 use prometheus_client::{
-    metrics::{counter::Counter, gauge::Gauge},
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
+use tracing::field::display;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -19,11 +21,19 @@ pub(crate) struct Metrics {
     pub rescues: Counter,
     pub scheduling_microseconds: Counter,
     pub rate_limited_requests: Counter,
+    discarded_bytes: Family<[(&'static str, String); 1], Counter>,
     pub sessions: Gauge,
     pub sessions_max: Gauge,
 }
 
 impl Metrics {
+    /// Logs it too.
+    pub fn note_discard(&self, &Discard { rule, job, runner, ref inputs, outputs, bytes }: &Discard) {
+        let (job, runner) = (job.map(display), runner.map(display));
+        tracing::info!(%rule, job, runner, inputs, outputs, bytes, "gave up work or a notary");
+        self.discarded_bytes.get_or_create(&[("rule", rule.to_string())]).inc_by(bytes);
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
             (
@@ -57,6 +67,11 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        registry.register(
+            "discarded_bytes",
+            "Outputs that the scheduler has given up, by its rule",
+            self.discarded_bytes.clone(),
+        );
         registry.register("sessions", "Runners connected to this coordinator", self.sessions.clone());
         registry.register(
             "sessions_max",

@@ -329,6 +329,10 @@ fn main() {
         if run.correct { "correct" } else { "WRONG OR STUCK" },
     );
     println!(
+        "mappers ran {:.2} times as often as passes and real losses needed",
+        run.mapper_runs_over_needed
+    );
+    println!(
         "no table proven for {:.0} s at most; {} rescues; made again while still held, by stage: {:?}",
         run.standstill_seconds, run.rescues, run.copies
     );

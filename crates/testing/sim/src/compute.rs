@@ -202,6 +202,9 @@ impl Sim {
         self.hold(who, assignment, task, root, self.jobs[&job].kept_bytes(assignment, task));
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
+        if task.stage == 0 && kind != AttemptKind::Audit {
+            self.waste.mapper_runs.push((job, who, node.disks_lost));
+        }
         let table = match inline {
             Some(table) => TableLocation::Inline(table),
             None if root == Root::REJECTED

@@ -56,6 +56,7 @@ pub struct Sim {
     pub(crate) unnamed: Option<Vec<(NodeIndex, AttemptId, Vec<Source>)>>,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
+    pub(crate) waste: crate::waste::WasteRecord,
     pub(crate) assigned: Vec<Assigned>,
     events: BinaryHeap<Reverse<(Duration, SimEvent)>>,
 }
@@ -155,6 +156,7 @@ impl Sim {
             open_upload_bytes: 0,
             unnamed: None,
             checker: Checker::default(),
+            waste: Default::default(),
             totals: Totals::default(),
             assigned: Vec::new(),
             events: BinaryHeap::new(),
@@ -213,6 +215,7 @@ impl Sim {
         node.cpu = FifoServer::default();
         if loses_disk {
             node.disk = SimDisk::default();
+            node.disks_lost += 1;
             self.lose_copies(who);
         }
         self.fall_silent(who);

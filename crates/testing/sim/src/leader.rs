@@ -178,6 +178,7 @@ impl Sim {
             leader.scheduler.check_invariants();
         }
         self.totals.rescues += leader.scheduler.take_rescues();
+        self.waste.discards.extend(leader.scheduler.take_discards());
         for effect in effects {
             if let Effect::Assign { to, assignment } = &effect {
                 let Assignment { job, task, attempt, kind, .. } = *assignment;

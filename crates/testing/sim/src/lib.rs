@@ -44,6 +44,7 @@ mod through;
 mod timeline;
 mod timing;
 mod upload;
+mod waste;
 
 pub use behaviour::{ATTACKS, Behaviour, Spread};
 pub use eta::EtaErrors;
@@ -51,3 +52,4 @@ pub use grid::{Assigned, Sim, Totals};
 pub use model::{JobModel, MachineModel, StageModel, Timing, WireOverhead};
 pub use node::NodeIndex;
 pub use timeline::TimelineRow;
+pub use waste::MapperRuns;

@@ -38,6 +38,7 @@ pub(crate) struct SimNode {
     /// It is behind the one carrier's NAT, which passes no packets between those behind it.
     pub is_behind_carrier: bool,
     pub has_lied: bool,
+    pub disks_lost: u32,
     pub is_up: bool,
     pub suspended_until: Duration,
     /// Whether the present leader has its inventory.
@@ -106,6 +107,7 @@ impl SimNode {
             behaviour,
             is_behind_carrier: false,
             has_lied: false,
+            disks_lost: 0,
             is_up: true,
             is_connected: false,
             silence: None,

@@ -88,6 +88,8 @@ pub struct RunReport {
     pub input_shared_times: f64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
+    /// The mappers' runs, over those that the job's passes and real losses needed. The budget is 1.1.
+    pub mapper_runs_over_needed: f64,
     /// The most that any worker had to keep on its disk.
     pub disk_bytes_max: u64,
     /// Seconds of one core spent on kernels and seals, by all runners.
@@ -219,6 +221,7 @@ impl Profile {
         // A joint seal's members read their input where it was made.
         let sent = (0..).zip(&self.job.stages).filter(|&(at, _)| !job.pipeline.has_joint_seals(at));
         let payload: u64 = sent.map(|(_, stage)| stage.written_bytes()).sum();
+        let runs = grid.mapper_runs(id);
         RunReport {
             correct: grid.is_right(id),
             seconds: upload_seconds + seconds,
@@ -250,6 +253,7 @@ impl Profile {
             input_shared_times: totals.input_bytes_between_workers as f64 / self.job.input_bytes as f64,
             notary_run_share: totals.notary_run_input_bytes / totals.run_input_bytes,
             full_disks: totals.full_disks,
+            mapper_runs_over_needed: runs.made as f64 / runs.needed as f64,
             disk_bytes_max: totals.disk_bytes_max,
             cpu_seconds: totals.cpu_s,
             redone_for_churn: (totals.making_cpu_s - once - for_lies).max(0.0) / once,

@@ -74,7 +74,7 @@ pub(crate) fn next(state: &State, job: &Job, mappers: u8) -> Option<PieceRange> 
 
 /// Whether the mappers are being run for the first time, and enough accounts have shown their size. After that, only a disk that
 /// is really full narrows a pass: workers who are away for a moment must not cost a job all that it has mapped.
-fn is_being_sized(state: &State, job: &Job, mappers: u8) -> bool {
+pub(crate) fn is_being_sized(state: &State, job: &Job, mappers: u8) -> bool {
     let samples_needed = (state.fleet.eligible_accounts().len() / 2).clamp(1, SAMPLES_TRUSTED);
     !job.is_every_task(mappers, job.counts(mappers).committed)
         && state.stage(job.id, mappers).output_bytes.accounts() >= samples_needed
@@ -166,7 +166,7 @@ fn room_bytes(state: &State, job: &Job, mappers: u8, reducers: u8, shuffle_bytes
 /// workers. The notaries must then run mappers anyway, and passes would have them do so again and again.
 ///
 /// The lines' rates play no part. See journal/passes.md.
-fn width_max(state: &State, job: &Job, mappers: u8) -> Option<f64> {
+pub(crate) fn width_max(state: &State, job: &Job, mappers: u8) -> Option<f64> {
     let reducers = job.pipeline.shuffled_to(mappers)?;
     // Each pass would repeat all the passes of the earlier shuffle.
     if (0..mappers).any(|earlier| state.stage(job.id, earlier).pass.is_partial()) {

@@ -292,6 +292,10 @@ impl RunnerState {
         self.holdings.keys().copied()
     }
 
+    pub fn sized_holdings(&self) -> impl Iterator<Item = (JobId, TaskId, u64)> {
+        self.holdings.iter().map(|(&(job, task), &bytes)| (job, task, bytes))
+    }
+
     pub fn holds_anything(&self) -> bool {
         !self.holdings.is_empty()
     }

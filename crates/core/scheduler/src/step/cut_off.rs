@@ -10,6 +10,7 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use super::probation;
 use crate::{
+    Discard, DiscardRule,
     params::{CALL_ROUND_MIN, CALL_ROUNDS, CALLS_PER_ROUND, CUT_OFF_ROUND_FACTOR},
     state::{CallRounds, RunnerState, SlotPool, State},
 };
@@ -29,6 +30,15 @@ pub(super) fn tick(state: &mut State, rng: &mut impl Rng) {
         let rounds = CallRounds { begun: begun.saturating_add(1), next_at: state.now + gap };
         state.fleet.update(notary, |notary| notary.call_rounds = Some(rounds));
         if begun == CALL_ROUNDS {
+            let (rule, inputs) = (DiscardRule::NotaryCutOff, format!("no call in {CALL_ROUNDS} rounds"));
+            state.discards.push(Discard {
+                rule,
+                job: None,
+                runner: Some(notary),
+                inputs,
+                outputs: 0,
+                bytes: 0,
+            });
             // It has made the holders that it waited for seem slow.
             probation::excuse_outage(state);
         }

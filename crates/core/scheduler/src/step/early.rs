@@ -4,14 +4,22 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::ToRunner;
 
-use crate::{params::UPLOAD_IDLE_MAX, state::State};
+use crate::{
+    params::UPLOAD_IDLE_MAX,
+    state::State,
+    waste::{self, DiscardRule, Outputs},
+};
 
 /// Sets aside the early jobs whose uploads have been left, and takes up those that have been resumed. A submitter who has gone
 /// away must not keep volunteers' disks, or have lost outputs made again and again.
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     for job in ledger.early_jobs() {
         match (is_left(state, job), state.submitters.contains(job.id)) {
-            (true, true) => state.close_job(ledger, job.id),
+            (true, true) => {
+                let inputs = format!("no new part for {UPLOAD_IDLE_MAX:?}");
+                waste::note(state, DiscardRule::UploadLeft, Outputs::of(job.id), inputs);
+                state.close_job(ledger, job.id)
+            }
             (false, false) => state.open_job(job),
             _ => {}
         }
@@ -44,6 +52,11 @@ pub(crate) fn follow_inputs(state: &mut State, ledger: &Ledger) {
         // It has the early job's number if it took over that one's work.
         let is_over = job.number != number || job.ending.is_some();
         if is_over || state.jobs.contains_key(&job.id) && !state.task_room.take(job) {
+            if job.ending.is_none() {
+                let inputs =
+                    if is_over { "it was planned anew" } else { "the leader has no room for its tasks" };
+                waste::note(state, DiscardRule::EarlyWorkUnusable, Outputs::of(job.id), inputs);
+            }
             state.close_job(ledger, job.id);
         } else if state.jobs.contains_key(&job.id) {
             state.fit_to_final_pipeline(job);

@@ -10,6 +10,7 @@ use crate::{
     params::SPARE_DISK_ONE_IN,
     policy::{estimate, eviction, full_notaries, needs::TaskNeeds, passes, retry, seals, shuffle},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
+    waste::{self, DiscardRule, Outputs},
 };
 
 /// What an attempt's full disk has turned out to mean.
@@ -63,7 +64,14 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         {
             FullDisk::FitsElsewhere
         } else if let Some((mappers, half)) = halved {
-            super::passes::begin(state, job, mappers, half);
+            super::passes::change(
+                state,
+                job,
+                mappers,
+                half,
+                DiscardRule::PassHalvedForFullDisk,
+                Some(runner),
+            );
             FullDisk::PassHalved
         } else {
             FullDisk::Outgrown
@@ -173,6 +181,12 @@ fn hand_back_to_workers(state: &mut State, job: &Job, notary: NodeId) {
     else {
         return;
     };
+    waste::note(
+        state,
+        DiscardRule::HandedBack,
+        Outputs::of_task(job.id, task).on(notary),
+        format!("task {task:?}"),
+    );
     state.discard(job.id, task, notary);
     let soft = state.task_mut(job.id, task);
     soft.runs_on = RunsOn::Workers;
@@ -204,7 +218,7 @@ pub(crate) fn make_room(state: &mut State, ledger: &Ledger, runner: NodeId, writ
         && let Some((victim, victims_bytes)) = eviction::next_victim(state, writer, disk)
     {
         state.job_mut(victim).was_evicted_by_notary |= disk.is_notary();
-        evict(state, runner, victim);
+        evict(state, runner, victim, DiscardRule::Evicted, format!("job {writer} lacks {bytes} bytes"));
         let cleared_for = state.fleet.get(runner).and_then(|disk| disk.cleared_for);
         let first = cleared_for.into_iter().chain([writer]).min_by_key(|&job| state.place(job));
         state.fleet.update(runner, |disk| disk.cleared_for = first);
@@ -226,12 +240,13 @@ pub(crate) fn on_full_store(state: &mut State, ledger: &Ledger, notary: NodeId, 
         && let Some(disk) = state.fleet.get(notary).filter(|disk| disk.cleared_at < state.now)
         && let Some(victim) = eviction::largest_early_job(state, disk)
     {
-        evict(state, notary, victim);
+        evict(state, notary, victim, DiscardRule::Evicted, format!("upload {writer} lacks {bytes} bytes"));
     }
 }
 
 /// Ends a job's attempts on one runner, and has that delete all that it holds for the job.
-pub(crate) fn evict(state: &mut State, runner: NodeId, job: JobId) {
+pub(crate) fn evict(state: &mut State, runner: NodeId, job: JobId, rule: DiscardRule, inputs: String) {
+    waste::note(state, rule, Outputs::of(job).on(runner), inputs);
     let mut lost = Vec::new();
     for id in state.attempts_of(runner) {
         if state.attempts[&id].job == job {

@@ -1,5 +1,6 @@
 //! Going from one pass of a shuffle to the next, as [`passes`] decides.
 
+use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, HandoverNote, Job, Ledger, NotedPass};
 use assay_protocol::PieceRange;
@@ -7,7 +8,8 @@ use assay_protocol::PieceRange;
 use crate::{
     ProposalId,
     policy::passes,
-    state::{Pass, RunsOn, State},
+    state::{Pass, RunsOn, SlotPool, State},
+    waste::{self, DiscardRule, Outputs},
 };
 
 /// Begins the passes that are due, and notes them for the next leader, who could not otherwise tell what the workers hold.
@@ -18,7 +20,11 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
             if !state.is_expecting_runners()
                 && let Some(next) = passes::next(state, job, mappers)
             {
-                begin(state, job, mappers, next);
+                let rule = match passes::is_being_sized(state, job, mappers) {
+                    true => DiscardRule::PassNarrowed,
+                    false => DiscardRule::PassEnded,
+                };
+                change(state, job, mappers, next, rule, None);
             }
             let pass = &state.stage(job.id, mappers).pass;
             notes.extend(pass.is_partial().then_some(NotedPass {
@@ -42,6 +48,30 @@ pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
             begin(state, job, mappers, pass);
         }
     }
+}
+
+/// Begins another pass, by this `rule`. `full` is the runner whose disk has called for that, if one has.
+pub(crate) fn change(
+    state: &mut State,
+    job: &Job,
+    mappers: u8,
+    reducers: PieceRange,
+    rule: DiscardRule,
+    full: Option<NodeId>,
+) {
+    let all = job.pipeline.consumers(TaskId::new(mappers, 0)).len() as u32;
+    let inputs = format!(
+        "from reducers {:?} to {:?}, with {} of {} mappers held, room for {} reducers on {} workers{}",
+        state.stage(job.id, mappers).pass.reducers.among(all),
+        reducers.among(all),
+        state.stage(job.id, mappers).available,
+        job.expected_tasks(mappers),
+        passes::width_max(state, job, mappers).map_or("no".into(), |most| format!("{most:.0}")),
+        state.fleet.ranked(job.id, SlotPool::Narrow).len(),
+        full.map_or_else(String::new, |runner| format!(", and a full disk on {runner}")),
+    );
+    waste::note(state, rule, Outputs { stage: Some(mappers), ..Outputs::of(job.id) }, inputs);
+    begin(state, job, mappers, reducers);
 }
 
 /// Has all that was kept for the last pass deleted, and the mappers run for these `reducers` as if for the first time.

@@ -20,6 +20,7 @@ use crate::{
         redo::{attempts::awaited_until, outputs},
     },
     state::{AttemptState, Interruption, RunnerState, SlotPool, State},
+    waste::{self, DiscardRule, Outputs},
 };
 
 pub(crate) fn suspect(state: &mut State, id: NodeId) {
@@ -120,6 +121,9 @@ fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId, may_be_rebooti
     let Some(runner) = state.fleet.get(id) else { return };
     let left_at = runner.suspect_since.unwrap_or(state.now);
     let account = runner.account;
+    let rule = if runner.is_notary() { DiscardRule::NotaryGone } else { DiscardRule::WorkerGone };
+    let inputs = format!("silent for {:.0?}, and waited for: {may_be_rebooting}", state.now - left_at);
+    waste::note(state, rule, Outputs::default().on(id), inputs);
     for (job, task) in state.holdings_of(id) {
         state.fleet.penalize(id, state.now, Duration::ZERO);
         state.remove_holder(job, task, id);

@@ -1,4 +1,4 @@
-//! Ordering the second runs that `policy::redo` decides on. Apart from the nothing else has work done twice.
+//! Ordering the second runs that `policy::redo` decides on. Apart from the rescues, nothing else has work done twice.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,6 +17,7 @@ use crate::{
         retry, seals,
     },
     state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
+    waste::{self, DiscardRule, Outputs},
 };
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) {
@@ -90,6 +91,14 @@ fn copy_silent_outputs(state: &mut State, ledger: &Ledger, runner: NodeId) {
         if let Some(job) =
             state.running_job(ledger, job).filter(|it| outputs::are_holders_silent(state, it, task))
         {
+            let inputs =
+                format!("task {task:?} takes {:.1} s", estimate::quickest_attempt_s(state, job, task.stage));
+            waste::note(
+                state,
+                DiscardRule::RemadeForSilence,
+                Outputs::of_task(job.id, task).on(runner),
+                inputs,
+            );
             state.fleet.penalize(runner, state.now, Duration::ZERO);
             state.stage_mut(job.id, task.stage).speculated += 1;
             state.task_mut(job.id, task).wants_copy = true;

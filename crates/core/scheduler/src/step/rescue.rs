@@ -15,6 +15,7 @@ use crate::{
     rescue::{Guard, Rescue},
     standstill,
     state::{AttemptState, RunnerState, State},
+    waste::DiscardRule,
 };
 
 /// Lets time pass for a job's tasks, and rescues those that are overdue.
@@ -75,7 +76,7 @@ fn run(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, runner: No
 fn leave_out(state: &mut State, job: &Job, account: AccountId) {
     for worker in state.fleet.of_account(account).map(RunnerState::id).collect::<Vec<_>>() {
         state.fleet.penalize(worker, state.now, Duration::ZERO);
-        eviction::evict(state, worker, job.id);
+        eviction::evict(state, worker, job.id, DiscardRule::LeftOut, format!("{account:?}"));
     }
 }
 
@@ -105,7 +106,14 @@ fn make_room(state: &mut State, ledger: &Ledger, job: &Job, full: &[NodeId]) {
     for mappers in passes::divisible_stages(job) {
         let half = passes::half(state, job, mappers);
         if let Some(half) = half.filter(|_| passes::may_halving_help(state, job, mappers, full)) {
-            super::passes::begin(state, job, mappers, half);
+            super::passes::change(
+                state,
+                job,
+                mappers,
+                half,
+                DiscardRule::PassHalvedAtStandstill,
+                full.first().copied(),
+            );
         }
     }
 }

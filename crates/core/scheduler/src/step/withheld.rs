@@ -9,6 +9,7 @@ use crate::{
     params::SCANNED_MAX,
     policy::{redo::withheld, seals},
     state::{AttemptState, State},
+    waste::{self, DiscardRule, Outputs},
 };
 
 /// Passes a starved read to another notary, or gives up on its holders if this is the second.
@@ -29,6 +30,8 @@ pub(super) fn review(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptI
     if !*has_starved {
         for holder in holders {
             state.fleet.penalize(holder, now, 2 * (now - since));
+            let inputs = format!("a read for task {task:?} has starved for {:.0?}", now - since);
+            waste::note(state, DiscardRule::Withheld, Outputs::of(job.id).on(holder), inputs);
             leave_job(state, ledger, job, holder);
         }
     }

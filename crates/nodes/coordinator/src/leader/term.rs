@@ -149,6 +149,7 @@ impl Term {
         }
         self.scheduler.note_step_time(busy.elapsed());
         self.shared.metrics.rescues.inc_by(self.scheduler.take_rescues().into());
+        self.scheduler.take_discards().iter().for_each(|discard| self.shared.metrics.note_discard(discard));
         self.shared.metrics.scheduling_microseconds.inc_by(busy.elapsed().as_micros() as u64);
         Ok(())
     }

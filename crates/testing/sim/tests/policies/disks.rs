@@ -61,7 +61,9 @@ fn an_output_that_fills_the_notaries_disks_is_doubted_whatever_its_length_and_no
         grid.run_until(HOUR / 2, |grid| !attempts(grid, job, 1, AttemptKind::Adjudicate).is_empty())
     };
     for times in [2, 20] {
-        assert!(is_adjudicated(times, FailureKind::DiskFull) && !is_adjudicated(times, FailureKind::Unavailable));
+        assert!(
+            is_adjudicated(times, FailureKind::DiskFull) && !is_adjudicated(times, FailureKind::Unavailable)
+        );
     }
 }
 

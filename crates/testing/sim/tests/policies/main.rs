@@ -21,6 +21,7 @@ mod sizes;
 mod sources;
 mod speculation;
 mod splits;
+mod waste;
 mod withheld;
 
 use std::{
