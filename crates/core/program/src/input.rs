@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::{local::FileVersion, stated::WrongChecksum};
 pub use self::{
     local::{FileIdentity, widened},
-    name::{refused_name, shown_name, stem_and_ending, without_folders},
+    name::{has_url_secret, refused_name, shown_name, stem_and_ending, without_folders, without_url_secrets},
     saved_text::read_saved_text,
     stated::StatedChecksum,
 };

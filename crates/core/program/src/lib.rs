@@ -32,11 +32,11 @@ pub use cut::{
 };
 pub use fingerprint::{Fingerprint, Fingerprinter};
 pub use idle_cores::{BorrowedCore, FixedCores, IdleCores, Sharing, Units};
-pub use input::widened;
 pub use input::{
     CutError, FileIdentity, InputFile, ProgramFile, StatedChecksum, read_saved_text, refused_name,
     shown_name, stem_and_ending, without_folders,
 };
+pub use input::{has_url_secret, widened, without_url_secrets};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};

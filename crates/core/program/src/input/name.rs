@@ -36,7 +36,46 @@ pub fn refused_name(name: &str) -> String {
     if user.contains(':') && (!is_url || user.contains(['/', '?', '#'])) {
         return "a name that seems to have a password (in a URL's, write / as %2F, ? as %3F, # as %23 and @ as %40)".into();
     }
-    shown_name(name)
+    let shown = shown_name(name);
+    match shown.split_once('?').filter(|_| !is_url) {
+        Some((place, _)) => format!("{place}?..."),
+        None => shown,
+    }
+}
+
+/// Whether a word is a URL with a password or a query, even one that lacks its scheme.
+pub fn has_url_secret(word: &str) -> bool {
+    secrets_cut_from(word).is_some()
+}
+
+/// Any text, without the passwords and queries of the URLs in it. It is the last guard before a message is shown or stored.
+pub fn without_url_secrets(text: &str) -> String {
+    let clean = |piece: &str| {
+        let word = piece.trim_end_matches(|it: char| it.is_whitespace() || ":,.;)'\"`".contains(it));
+        secrets_cut_from(word).unwrap_or_else(|| word.into()) + &piece[word.len()..]
+    };
+    text.split_inclusive(char::is_whitespace).map(clean).collect()
+}
+
+/// `None` if it has none.
+fn secrets_cut_from(word: &str) -> Option<String> {
+    let (scheme, rest) = word.split_at(word.find("://").map_or(0, |at| at + "://".len()));
+    let is_host =
+        |text: &str| text.split('/').next().is_some_and(|host| host.contains('.')) && text.contains('/');
+    let place = match rest.split_once('?') {
+        // A bucket's key, and a pattern for files, may have a `?`.
+        Some((place, query)) if query.contains('=') || scheme.len() > "s3://".len() && !query.is_empty() => {
+            place
+        }
+        _ => rest,
+    };
+    let has_password = |user: &str| user.split('/').next().is_some_and(|name| name.contains(':'));
+    let place = match place.rsplit_once('@') {
+        Some((user, host)) if !scheme.is_empty() && !user.contains('/') => host,
+        Some((user, host)) if has_password(user) && is_host(host) => host,
+        _ => place,
+    };
+    (place != rest).then(|| format!("{scheme}{place}"))
 }
 
 const COMPRESSED_ENDINGS: [&str; 11] =
@@ -66,6 +105,27 @@ fn a_refused_name_has_no_password_however_it_was_mistyped() {
     }
     for name in ["https://host:8443/a.fq", "https://host/a@b.fq", "C:/ann@lab/a.fq", "runs/a@b.fq"] {
         assert_eq!(refused_name(name), name);
+    }
+}
+
+#[test]
+fn no_text_keeps_a_urls_secret() {
+    assert_eq!(refused_name("example.org/a.fq?secret"), "example.org/a.fq?...");
+    for (text, clean) in [
+        ("cannot read https://ann:secret@host/a.fq?secret: gone", "cannot read https://host/a.fq: gone"),
+        ("(see example.org/a.fq?token=secret).\nNext", "(see example.org/a.fq).\nNext"),
+        ("http://secret@host", "http://host"),
+        ("https://ann:se/cret@example.org/a", "https://example.org/a"),
+        ("ann:secret@example.org/a", "example.org/a"),
+    ] {
+        assert_eq!(without_url_secrets(text), clean);
+    }
+    for text in [
+        "why? s3://lab/L00?.fq L00?.fq",
+        "https://host/a@b.fq mailto:ann@example.org study:april@2",
+        "http://host?",
+    ] {
+        assert_eq!(without_url_secrets(text), text);
     }
 }
 

@@ -1,6 +1,7 @@
 //! From a command's names to its input: one ordered list, in which each name is replaced once by the files that it stands for.
 
 mod kept_sheet;
+pub(super) mod sheet_of_reads;
 
 use std::{
     collections::BTreeMap,
@@ -10,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use assay_api::DatasetContents;
-use assay_sandbox::{SampleSheet, StoredSide, UserPipeline, beside_sheet};
+use assay_sandbox::{SampleSheet, SheetOptions, StoredSide, UserPipeline, beside_sheet};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
@@ -66,8 +67,8 @@ impl GivenInput {
     }
 
     /// The sheet's files are the input, unless a dataset is.
-    pub fn with_sheet(self, path: &Path) -> anyhow::Result<Self> {
-        let mut sheet = SampleSheet::read(path)?;
+    pub fn with_sheet(self, path: &Path, options: &SheetOptions) -> anyhow::Result<Self> {
+        let mut sheet = SampleSheet::read_with(path, options)?;
         let spell_out = |cell: PathBuf| Ok((cell.clone().into(), expand_cells(path, &[cell])?));
         let lists = sheet.files().into_iter().map(spell_out).collect::<anyhow::Result<_>>()?;
         let files = expand_sheet(&mut sheet, &lists)?;
@@ -175,7 +176,7 @@ impl GivenInput {
 }
 
 /// The files that these cells of a sheet name, themselves or through lists.
-pub(super) fn expand_cells(sheet: &Path, cells: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+fn expand_cells(sheet: &Path, cells: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
     expand_lists_from(cells, &|line| beside_sheet(sheet, line))
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::bail;
 use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk};
-use assay_sandbox::{Samples, Sandbox, SealFlaw, StageReport, UserPipeline};
+use assay_sandbox::{Samples, Sandbox, SealFlaw, SheetOptions, StageReport, UserPipeline};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -184,22 +184,34 @@ impl PipelineFile {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub(super) struct SheetArgs {
     /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
     #[arg(long, value_name = "SHEET", requires = "pipeline", conflicts_with = "from_command")]
     pub samples: Option<PathBuf>,
+    /// Read the sheet as if it lacked this column. Give it once for each
+    #[arg(long, value_name = "COLUMN", requires = "samples")]
+    ignore_column: Vec<String>,
+    /// A column that names the sheet's samples. Several are joined by _. Rows that agree in them are one sample, whatever else differs
+    #[arg(long, value_name = "COLUMN", requires = "samples")]
+    sample_by: Vec<String>,
 }
 
 impl SheetArgs {
     pub const NO_FILES: &str = "--samples names the files, so it cannot be used with other FILES";
+
+    pub fn options(&self) -> SheetOptions {
+        SheetOptions { ignored_columns: self.ignore_column.clone(), sample_by: self.sample_by.clone() }
+    }
 
     /// With a dataset, a sheet only names the samples, and its files are not read.
     pub fn or_files(&self, files: &[PathBuf]) -> anyhow::Result<GivenInput> {
         let given = GivenInput::of_files(files)?;
         match &self.samples {
             None => Ok(given),
-            Some(sheet) if given.names.iter().all(|name| is_dataset(name)) => given.with_sheet(sheet),
+            Some(sheet) if given.names.iter().all(|name| is_dataset(name)) => {
+                given.with_sheet(sheet, &self.options())
+            }
             Some(_) => bail!(UsageError(Self::NO_FILES.into())),
         }
     }

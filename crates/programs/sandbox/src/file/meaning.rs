@@ -51,13 +51,14 @@ pub(super) fn check_no_file_is_left_out(sheet: &SampleSheet, stages: &[&StageEnt
     let words: BTreeSet<_> = arguments.flat_map(|argument| words_in_braces(argument)).collect();
     let sides: BTreeSet<_> = stages.iter().flat_map(|it| &it.side_inputs).map(|it| it.file_name()).collect();
     match sheet
-        .unread_files()
+        .unread_like_input()
         .find(|(column, file)| !words.contains(&**column) && !sides.contains(&file.file_name()))
     {
         None => Ok(()),
         Some((column, _)) => Err(format!(
             "the sheet's column \"{column}\" names a file like the input, which would not be read. Call it \"mate\", or give \
-             its files rows of their own. If it is only a label, remove it, or shorten its fields so that they name no file"
+             its files rows of their own. If it has no input, give --ignore-column {}",
+            assay_program::shell_word(column)
         )),
     }
 }

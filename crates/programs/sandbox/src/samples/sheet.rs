@@ -1,46 +1,68 @@
 //! Which files are which sample: from a sample sheet, or else from the files' names.
+//!
+//! Every cell of a sheet is used, kept as a field, or refused. Only the user can leave a column out.
 
-pub(super) mod columns;
+mod checksums;
+mod columns;
 mod folders;
+pub(super) mod formats;
+mod lanes;
+mod private;
+mod reader;
+mod unread;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsString,
-    fs,
     path::{Path, PathBuf},
 };
 
-use assay_program::{StatedChecksum, read_saved_text, shown_name};
+use assay_program::StatedChecksum;
 
-use self::columns::Columns;
-use super::{NAME, Sample, SampleTable, table};
+use self::{formats::COMPRESSIONS, unread::Unread};
+use super::{NAME, Sample, SampleTable};
 use crate::PipelineFileError;
-
-const COMPRESSIONS: [&str; 5] = ["gz", "bgz", "zst", "xz", "bz2"];
 
 /// A job's samples, each with its fields and its files.
 #[derive(Clone, Default)]
 pub struct SampleSheet {
     /// Those besides the names and the files.
     columns: Vec<String>,
+    /// The places of those among them in which two rows of one sample must agree.
+    telling_apart: BTreeSet<usize>,
     entries: Vec<Entry>,
     /// The line of the first row that has a file and no mate.
-    pub(crate) unpaired_line: Option<u64>,
-    /// The further fields that name a file of the same format as their row's, each with its column. They may be mates.
-    like_input: Vec<(String, PathBuf)>,
+    pub(crate) unpaired_line: Option<usize>,
+    /// The further fields that name a file which may have reads, each with its column.
+    unread: Vec<(Unread, String, PathBuf)>,
     /// The place of each sample among the entries.
     places: BTreeMap<String, usize>,
     /// The columns that a job cannot read, each with the first row that shows why.
     unfit_columns: BTreeMap<String, PipelineFileError>,
+    /// The columns that a study cannot keep, each with the first row that shows why.
+    private_columns: BTreeMap<String, PipelineFileError>,
     checksums: BTreeMap<PathBuf, StatedChecksum>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Entry {
     name: String,
     /// What its rows have in each further column.
     fields: Vec<BTreeSet<String>>,
     files: Vec<PathBuf>,
+    /// Those among its fields that gave it files, as `bam` does in some rows. A study does not keep them.
+    cells_read: BTreeSet<String>,
+    /// Its first run for which ENA's report lists no file.
+    run_without_files: Option<PipelineFileError>,
+}
+
+/// What a user has said of a sheet's columns.
+#[derive(Clone, Default)]
+pub struct SheetOptions {
+    /// The sheet is read as if it lacked these.
+    pub ignored_columns: Vec<String>,
+    /// Rows that agree in these are one sample, whatever else they say. Their cells, joined by `_`, are its name.
+    pub sample_by: Vec<String>,
 }
 
 /// What a submitter has said of a job's samples.
@@ -53,89 +75,15 @@ pub enum Samples<'a> {
 }
 
 impl SampleSheet {
-    /// Reads a table with a header, whose fields are separated by tabs, commas or semicolons. Rows with one name are one
-    /// sample, such as one that was sequenced in several lanes.
+    /// Reads a table with a header, whose fields are separated by tabs, commas or semicolons. Rows with one name are the lanes
+    /// of one sample, and are refused if anything says otherwise.
     pub fn read(path: &Path) -> Result<Self, PipelineFileError> {
-        let refuse = |cause: String| PipelineFileError { place: path.display().to_string(), cause };
-        let text = read_saved_text(path).map_err(|error| refuse(error.to_string()))?;
-        let mut rows = table::rows(&text).map_err(refuse)?.into_iter();
-        let header = rows.next().unwrap_or_default();
-        let columns = Columns::of(&header).map_err(refuse)?;
-        let mut sheet =
-            Self { columns: columns.fields().map(|at| header[at].to_owned()).collect(), ..Self::default() };
-        for row in rows {
-            let line = row.position().map_or(0, csv::Position::line);
-            let refuse =
-                |cause: String| PipelineFileError { place: format!("{}:{line}", path.display()), cause };
-            let name = &row[columns.name];
-            if name.is_empty() || name.contains(char::is_control) {
-                return Err(refuse("a sample needs a name, which cannot have tabs or line ends".into()));
-            }
-            let files = columns.files(&row).map_err(refuse)?;
-            if files.is_empty() && columns.has_files() {
-                return Err(refuse("it names no file".into()));
-            }
-            if let Some((first, _)) = files.first() {
-                for at in columns.fields().filter(|&at| !columns.is_passed_over(at, &row, &files)) {
-                    sheet.check_unread(path, first, (&header[at], &row[at])).map_err(refuse)?;
-                }
-                if !columns.is_pair(&row, &files) {
-                    sheet.unpaired_line.get_or_insert(line);
-                }
-            }
-            let place = sheet.add_fields(name, columns.fields().map(|at| &row[at]), refuse);
-            for (file, checksum) in files {
-                let file = beside(path, &file);
-                if let Some(checksum) = checksum
-                    && *sheet.checksums.entry(file.clone()).or_insert_with(|| checksum.clone()) != checksum
-                {
-                    return Err(refuse("an earlier row gives its file another checksum".into()));
-                }
-                sheet.entries[place].files.push(file);
-            }
-        }
-        if sheet.entries.is_empty() { Err(refuse("it has no samples".into())) } else { Ok(sheet) }
+        Self::read_with(path, &SheetOptions::default())
     }
 
-    /// Refuses or notes a further field that may name reads, in a row whose first file is `file`.
-    fn check_unread(&mut self, path: &Path, file: &str, (column, field): (&str, &str)) -> Result<(), String> {
-        if looks_like_input(column, field) {
-            return Err(format!(
-                "its column \"{column}\" looks like input, but would not be read. Call it \"mate\", or give its files rows of their own. \
-                 If it is only a label, call it otherwise, and end none of its fields in .fq or .fastq"
-            ));
-        }
-        if is_file_like(file, field, path) {
-            self.like_input.push((column.to_owned(), beside(path, field)));
-        }
-        Ok(())
-    }
-
-    /// Returns the sample's place. Its rows may differ, as lanes do, in the columns that the job does not read.
-    fn add_fields<'a>(
-        &mut self,
-        name: &str,
-        fields: impl Iterator<Item = &'a str>,
-        refuse: impl Fn(String) -> PipelineFileError,
-    ) -> usize {
-        let place = *self.places.entry(name.to_owned()).or_insert_with(|| {
-            let fields = vec![BTreeSet::new(); self.columns.len()];
-            self.entries.push(Entry { name: name.to_owned(), fields, files: Vec::new() });
-            self.entries.len() - 1
-        });
-        for ((column, known), field) in self.columns.iter().zip(&mut self.entries[place].fields).zip(fields) {
-            known.insert(field.replace(char::is_control, " "));
-            let cause = if field.contains(char::is_control) {
-                "its field has a tab or a line end"
-            } else if known.len() > 1 {
-                "an earlier row has this sample's name, and another field"
-            } else {
-                continue;
-            };
-            let refusal = || refuse(format!("{cause} in the column \"{column}\", which the job reads"));
-            self.unfit_columns.entry(column.clone()).or_insert_with(refusal);
-        }
-        place
+    /// The same, with the user's word on its columns.
+    pub fn read_with(path: &Path, options: &SheetOptions) -> Result<Self, PipelineFileError> {
+        reader::read(path, options)
     }
 
     /// Makes a sample of each file, or of each two.
@@ -154,7 +102,7 @@ impl SampleSheet {
             }
             let (name, files) =
                 (name.replace(char::is_control, " "), files.iter().map(PathBuf::from).collect());
-            entries.push(Entry { name, fields: Vec::new(), files });
+            entries.push(Entry { name, files, ..Entry::default() });
         }
         Ok(Self { entries, ..Self::default() })
     }
@@ -169,23 +117,63 @@ impl SampleSheet {
         self.entries.iter().map(|entry| (entry.name.as_str(), &entry.files[..]))
     }
 
-    /// The fields that name a file like the input, which is not among it. Each comes with its column.
-    pub fn unread_files(&self) -> impl Iterator<Item = &(String, PathBuf)> {
+    /// The fields that name a file which may have reads, and is not among the input. Each comes with its column.
+    pub fn unread_files(&self) -> impl Iterator<Item = (&str, &Path)> {
+        self.unread_among(&[Unread::LikeInput, Unread::OtherFormat])
+    }
+
+    /// Those of them that have the input's format.
+    pub(crate) fn unread_like_input(&self) -> impl Iterator<Item = (&str, &Path)> {
+        self.unread_among(&[Unread::LikeInput])
+    }
+
+    fn unread_among(&self, kinds: &'static [Unread]) -> impl Iterator<Item = (&str, &Path)> {
         let read: BTreeSet<_> = self.entries.iter().flat_map(|entry| &entry.files).collect();
-        self.like_input.iter().filter(move |(_, file)| !read.contains(file))
+        let unread =
+            self.unread.iter().filter(move |(kind, _, file)| kinds.contains(kind) && !read.contains(file));
+        unread.map(|(_, column, file)| (&**column, &**file))
     }
 
     /// A sample's further fields that are not empty, by their columns. Where its rows differ, their fields are joined by `;`.
-    /// These may be published, so paths and URLs are left out.
     pub fn fields(&self, sample: &str) -> BTreeMap<String, String> {
-        let fields =
-            self.places.get(sample).into_iter().flat_map(|&place| self.entries[place].joined_fields());
-        self.columns
-            .iter()
-            .cloned()
-            .zip(fields)
-            .filter(|(_, field)| !field.is_empty() && !field.split(';').any(is_address))
-            .collect()
+        let fields = self.entry(sample).into_iter().flat_map(|it| it.joined_fields(&it.cells_read));
+        self.columns.iter().cloned().zip(fields).filter(|(_, field)| !field.is_empty()).collect()
+    }
+
+    fn entry(&self, sample: &str) -> Option<&Entry> {
+        Some(&self.entries[*self.places.get(sample)?])
+    }
+
+    /// The column that says that this sample is not the one which had these `earlier` fields, as another `patient` does.
+    pub fn tells_apart(&self, sample: &str, earlier: &BTreeMap<String, String>) -> Option<&str> {
+        let entry = self.entry(sample)?;
+        let differs = |&at: &usize| {
+            let earlier = earlier.get(&self.columns[at]).filter(|it| says_something(it));
+            let is_other = |field: &String, earlier: &String| {
+                field != earlier && earlier.split(';').all(|it| it != field)
+            };
+            earlier.is_some_and(|it| {
+                entry.fields[at].iter().any(|field| says_something(field) && is_other(field, it))
+            })
+        };
+        self.telling_apart.iter().copied().find(differs).map(|at| &*self.columns[at])
+    }
+
+    /// Refuses a sample of which ENA's report has a run with no files. It holds up no other sample of a study.
+    pub fn check_has_files(&self, sample: &str) -> Result<(), PipelineFileError> {
+        self.entry(sample).and_then(|it| it.run_without_files.clone()).map_or(Ok(()), Err)
+    }
+
+    /// Refuses a sheet whose fields have a local folder or a URL's secret, and so must not be stored in a study.
+    pub fn check_can_be_shared(&self) -> Result<(), PipelineFileError> {
+        let Some(first) = self.private_columns.values().next() else { return Ok(()) };
+        let flags = Vec::from_iter(self.private_columns.keys().map(|column| columns::ignoring(column)));
+        let cause = format!(
+            "{}. A study keeps its fields, which every user of the grid can read. Change the sheet, or give {}",
+            first.cause,
+            flags.join(" ")
+        );
+        Err(PipelineFileError { cause, ..first.clone() })
     }
 
     /// Whether it has this further column, even if its fields are empty.
@@ -203,14 +191,15 @@ impl SampleSheet {
         &self.checksums
     }
 
-    /// Refuses a sheet that does not give each sample one plain field in each of these columns.
+    /// Refuses a sheet that does not give each sample its files, and one plain field in each of these columns.
     pub(crate) fn check_columns(&self, read: &BTreeSet<&str>) -> Result<(), PipelineFileError> {
+        self.entries.iter().try_for_each(|entry| self.check_has_files(&entry.name))?;
         read.iter().find_map(|column| self.unfit_columns.get(*column).cloned()).map_or(Ok(()), Err)
     }
 
     pub(crate) fn table(&self) -> SampleTable {
         let sample = |entry: &Entry| Sample {
-            fields: [entry.name.clone()].into_iter().chain(entry.joined_fields()).collect(),
+            fields: [entry.name.clone()].into_iter().chain(entry.joined_fields(&BTreeSet::new())).collect(),
             files: entry.files.len() as u32,
         };
         let columns = [NAME.to_owned()].into_iter().chain(self.columns.clone()).collect();
@@ -219,9 +208,9 @@ impl SampleSheet {
 }
 
 impl Entry {
-    fn joined_fields(&self) -> impl Iterator<Item = String> {
+    fn joined_fields(&self, left_out: &BTreeSet<String>) -> impl Iterator<Item = String> {
         let join = |all: &BTreeSet<String>| {
-            Vec::from_iter(all.iter().map(String::as_str).filter(|it| !it.is_empty())).join(";")
+            Vec::from_iter(all.difference(left_out).map(String::as_str).filter(|it| !it.is_empty())).join(";")
         };
         self.fields.iter().map(join)
     }
@@ -243,36 +232,8 @@ fn is_remote(file: &str) -> bool {
     file.contains("://") || file.starts_with("job:")
 }
 
-fn is_address(field: &str) -> bool {
-    let Some((top, _)) = field.split_once(['/', '\\']) else { return false };
-    let is_root_or_host =
-        ["", "~", ".", ".."].contains(&top) || top.ends_with(':') || top.starts_with("ftp.");
-    let is_doi = top.strip_prefix("10.").is_some_and(|it| it.len() >= 4 && it.parse::<u64>().is_ok());
-    is_root_or_host || !is_doi && format_of(field).is_some_and(|ending| !ending.contains(' '))
-}
-
-/// Whether a `field` of the `sheet` names a real file, of the same format as `file`.
-fn is_file_like(file: &str, field: &str, sheet: &Path) -> bool {
-    let is_real = || match is_remote(field) {
-        true => is_remote(file),
-        false => fs::metadata(beside(sheet, field)).is_ok_and(|found| !found.is_dir()),
-    };
-    !field.is_empty() && format_of(file) == format_of(field) && is_real()
-}
-
-/// `runs/ann.FNA.2.gz` has the format `fa`.
-fn format_of(file: &str) -> Option<String> {
-    let name = shown_name(file).rsplit('/').next()?.to_lowercase();
-    let is_format = |end: &&str| !COMPRESSIONS.contains(end) && end.contains(char::is_alphabetic);
-    let ending = name.split_once('.')?.1.rsplit('.').find(is_format)?;
-    Some(if ["fasta", "fna", "fas"].contains(&ending) { "fa" } else { ending }.into())
-}
-
-/// Whether a further field is probably a file whose column is misspelt. Its reads would be left out in silence.
-fn looks_like_input(column: &str, field: &str) -> bool {
-    let letters = column.to_lowercase().replace(|letter: char| !letter.is_alphabetic(), "");
-    !field.is_empty() && ["file", "fastq", "mate"].contains(&&*letters)
-        || matches!(format_of(field).as_deref(), Some("fq" | "fastq"))
+fn says_something(field: &str) -> bool {
+    !field.is_empty() && field != columns::NOTHING
 }
 
 /// `runs/ann.fq.gz` is `ann`.

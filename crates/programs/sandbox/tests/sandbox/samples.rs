@@ -201,12 +201,13 @@ fn volunteers_get_only_the_columns_that_are_listed_or_that_a_command_names() {
     assert_eq!(fs::read_to_string(path("out/0000000")).unwrap(), "north");
     assert!(read("columns = ['sight']", kernel).err().unwrap().cause.contains("lists \"sight\""));
 
-    fs::write(path("sheet"), "sample,site,heat,lane\nann,north,\"2\n80\",1\nann,south,280,2").unwrap();
-    assert!(read("", kernel).is_ok());
+    fs::write(path("sheet"), "sample,file,run,heat\nann,a,1,\"2\n80\"\nann,b,2,").unwrap();
+    let (lines, listed) = ("input.split = 'lines'", "input.split = 'lines'\ncolumns = ['run']");
+    assert!(read(lines, kernel).is_ok());
     let refusal = |top, code| read(top, code).err().unwrap().to_string();
     assert!(refusal(listed, kernel).contains("an earlier row has this sample's name"));
     assert!(
-        refusal("", "command = ['c.wasm', '-t{heat}']")
+        refusal(lines, "command = ['c.wasm', '-t{heat}']")
             .contains("sheet:2: its field has a tab or a line end")
     );
 }

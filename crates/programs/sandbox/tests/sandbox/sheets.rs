@@ -3,16 +3,23 @@
 use std::path::Path;
 
 use assay_program::StatedChecksum;
-use assay_sandbox::SampleSheet;
+use assay_sandbox::{SampleSheet, SheetOptions};
 
 /// `<1>` stands for an MD5 of ones, and so on.
 fn read(text: &str) -> Result<SampleSheet, String> {
+    read_with(text, &[], &[])
+}
+
+fn read_with(text: &str, ignored: &[&str], sample_by: &[&str]) -> Result<SampleSheet, String> {
+    let [ignored_columns, sample_by] =
+        [ignored, sample_by].map(|all| all.iter().map(|&it| it.into()).collect());
     let sheet = tempfile::NamedTempFile::new().unwrap();
     let text = ["1", "2", "3"]
         .iter()
         .fold(text.to_owned(), |text, it| text.replace(&format!("<{it}>"), &it.repeat(32)));
     std::fs::write(&sheet, text).unwrap();
-    SampleSheet::read(sheet.path()).map_err(|why| why.to_string())
+    SampleSheet::read_with(sheet.path(), &SheetOptions { ignored_columns, sample_by })
+        .map_err(|why| why.to_string())
 }
 
 /// Each sample with its files, and after `=` the digit of each checksum.
@@ -57,6 +64,15 @@ fn the_sheets_of_nf_cores_pipelines_give_every_file_of_reads() {
         ("sampleID\tforwardReads\treverseReads\trun\na\t1.fq\t2.fq\tA", "a: 1.fq 2.fq"),
         ("ID\tR1\tR2\tLongFastQ\tFast5\na\t1.fq\t2.fq\tNA\tNA\nb\tNA\tNA\tl.fq\tNA", "a: 1.fq 2.fq; b: l.fq"),
         ("patient,sample,lane,fastq_1,fastq_2,bam\np,a,1,1.fq,2.fq,\np,a,2,,,a.bam", "a: 1.fq 2.fq a.bam"),
+        ("sample,fastq,cell_count\na,1.fq,1000", "a: 1.fq"),
+        (
+            "group,replicate,fastq_1,fastq_2,control\na,1,1.fq,,\na,2,2.fq,,\na,2,3.fq,,",
+            "a_1: 1.fq; a_2: 2.fq 3.fq",
+        ),
+        (
+            "sample,ontreads,hifireads,shortread_F,shortread_R,paired\na,o.fq,h.fq,1.fq,2.fq,true",
+            "a: 1.fq 2.fq o.fq h.fq",
+        ),
         ("sample,file,fasta\na,1.fq,reference.fa", "a: 1.fq"),
         ("sample,fastq_1,fastq_2,md5_1,md5_2\na,1.fq,2.fq,,<2>", "a: 1.fq 2.fq=2"),
         ("sample,file,mate,MD5\na,1.fq,2.fq,<1>;<2>\nb,3.fq,,", "a: 1.fq=1 2.fq=2; b: 3.fq"),
@@ -81,13 +97,139 @@ fn each_run_of_enas_file_report_is_a_sample_whose_files_are_on_the_web() {
 fn a_samples_fields_are_those_of_all_its_rows() {
     let fields = read(FETCHNGS).unwrap().fields("X1");
     assert_eq!([&fields["run_accession"], &fields["sample_description"]], ["R1;R2", "two lines"]);
-    assert!(!fields.contains_key("fastq_ftp") && !fields.contains_key("fastq_aspera"));
+    assert!(fields["fastq_ftp"].contains("host/R2.fastq.gz"));
+    read(FETCHNGS).unwrap().check_can_be_shared().unwrap();
+}
+
+#[test]
+fn every_field_is_kept_as_it_stands() {
+    for cell in [
+        "0.22um/3.0um",
+        "E.coli/S.aureus",
+        "./.",
+        "10 mg/kg i.p.",
+        "USA/Washington D.C.",
+        "1/2/2020",
+        "5 cells /mL",
+        "+/-",
+        "/",
+        "refs/x.gtf",
+        "10.1371/journal.pone.0012",
+        "https://doi.org/10.1/a/b",
+        "ann@example.org",
+        "core 6\"",
+        "\"Best\" of all",
+        "why?",
+        "A:T/G:C",
+        "NA",
+    ] {
+        let sheet = read(&format!("sample\tfile\tx\nann\ta.fq\t{cell}\n")).unwrap();
+        assert_eq!(sheet.fields("ann")["x"], cell);
+        sheet.check_can_be_shared().unwrap();
+    }
+    let fields =
+        read(",sample,file,\"Depth\r\n(m)\",\r\n1,ann,a.fq,5,x\r\n2,ann,b.fq,5,").unwrap().fields("ann");
+    assert_eq!(format!("{fields:?}"), r#"{"Depth (m)": "5", "column 1": "1;2", "column 5": "x"}"#);
+}
+
+#[test]
+fn a_field_with_a_local_folder_or_a_secret_cannot_be_shared_unless_it_is_left_out() {
+    for cell in [
+        "/home/ann",
+        "raw data in /home/ann/run7",
+        "/My Data/x",
+        "~/runs",
+        "C:\\Users\\ann",
+        "\\\\server\\share",
+        "nas:/home/ann",
+        "dir=/a/b",
+        "file:///a",
+        "https://host/x?token=1",
+        "see https://ann:secret@host",
+        "example.org/x?token=1",
+    ] {
+        let text = format!("sample,file,raw data\nann,/home/ann/a.fq,{cell}");
+        let said = read(&text).unwrap().check_can_be_shared().expect_err(cell).to_string();
+        assert!(said.ends_with("--ignore-column 'raw data'") && !said.contains(cell), "{said}");
+        read_with(&text, &["raw data"], &[]).unwrap().check_can_be_shared().unwrap();
+    }
+    read("sample,fastq_1,bam\nann,,/home/ann/a.bam").unwrap().check_can_be_shared().unwrap();
+    assert!(read_with("sample,file\nann,a.fq", &["pateint"], &[]).is_err());
+}
+
+#[test]
+fn a_quotation_mark_swallows_no_row() {
+    for (rows, cause) in [
+        ("a,a.fq,\"from the pier\nb,b.fq,calm\n", "line 2 has a cell that begins with a quotation mark"),
+        ("a,a.fq,calm\n\nb,b.fq,\"deep", "line 4 has a cell that begins with a quotation mark"),
+        ("a,a.fq,\"muddy\nb,b.fq,\"calm\"\n", "line 2 has a cell that begins with a quotation mark"),
+        ("a,a.fq,\"\nb,b.fq,\"\n", "on line 2 makes line 3 part of one cell"),
+        ("a,\"a.fq,x\nb,b.fq\",y\n", "on line 2 makes line 3 part of one cell"),
+        ("a,a.fq,\"muddy\nb, b.fq, core 6\"\n", "on line 2 makes line 3 part of one cell"),
+    ] {
+        for separator in [",", "\t", ";"] {
+            let said =
+                read(&format!("sample,file,note\n{rows}").replace(',', separator)).err().unwrap_or_default();
+            assert!(said.contains(cause), "{rows}: {said}");
+        }
+    }
     let sheet =
-        read("sample,file,a,b,c,d,e,f\nann,a.fq,,/home/ann,refs/x.fa,https://host/x,1/2/2020,0.5 mg/L")
-            .unwrap();
-    assert_eq!(Vec::from_iter(sheet.fields("ann").into_values()), ["1/2/2020", "0.5 mg/L"]);
-    let sheet = read("sample,file,doi,lane\nann,a.fq,10.1371/journal.pone.0012,10.1/x.fa").unwrap();
-    assert_eq!(Vec::from_iter(sheet.fields("ann").into_values()), ["10.1371/journal.pone.0012"]);
+        read("sample,file,note\na,a.fq,\"one, \"\"two\"\"\n\nmuddy, cold, wet\" \nb,b.fq,\"\"").unwrap();
+    assert_eq!((&*sheet.fields("a")["note"], sheet.samples().count()), ("one, \"two\"  muddy, cold, wet", 2));
+}
+
+#[test]
+fn rows_of_one_name_are_lanes_only_if_nothing_tells_them_apart() {
+    let sheet = |column: &str, second: &str| format!("sample,file,{column}\na,1.fq,1\na,2.fq,{second}");
+    let names = |sheet: SampleSheet| Vec::from_iter(sheet.samples().map(|(name, _)| name)).join(" ");
+    for column in ["replicate", "patient", "site", "sample_accession", "patient_index"] {
+        let text = sheet(column, "2");
+        assert!(read(&text).err().unwrap().contains(&format!("--sample-by sample --sample-by {column}")));
+        assert_eq!(names(read_with(&text, &[], &["sample", column]).unwrap()), "a_1 a_2");
+        assert_eq!(names(read_with(&text, &[], &["sample"]).unwrap()), "a");
+        let agreeing = read(&sheet(column, "")).unwrap();
+        let tells_apart =
+            |earlier: &str| agreeing.tells_apart("a", &[(column.into(), earlier.into())].into());
+        assert_eq!(["1", "", "2"].map(tells_apart), [None, None, Some(column)]);
+    }
+    for column in ["Lane", "runID", "run_date", "Flow cell", "library_id", "note"] {
+        assert_eq!(names(read(&sheet(column, "2")).unwrap()), "a");
+    }
+    assert!(read("sample,heat\ncold,280\ncold,280").err().unwrap().contains("cannot be lanes"));
+    assert!(read_with("sample,x,file\na_1,2,1.fq\na,1_2,2.fq", &[], &["sample", "x"]).is_err());
+}
+
+#[test]
+fn a_file_that_may_have_reads_is_not_passed_over() {
+    for (column, cell, is_unread) in [
+        ("hifi", "missing.bam", true),
+        ("nanopore", "https://host/a.fasta", true),
+        ("more", "https://host/a.tar.gz", true),
+        ("reference", "https://host/a.fasta", false),
+        ("note", "was made from a.bam", false),
+    ] {
+        let sheet = read(&format!("sample,file,{column}\na,1.fq,{cell}")).unwrap();
+        assert_eq!(sheet.unread_files().count() == 1, is_unread, "{column}");
+    }
+}
+
+#[test]
+fn enas_report_may_have_further_columns_and_runs_without_files() {
+    for (column, cell, more) in [
+        ("long_reads", "l.fq", " l.fq"),
+        ("description", "Illumina sequencing; Raw reads: x.fastq.gz", ""),
+        ("md5", "<1>", "=1"),
+        ("md5_1", "<1>", "=1"),
+        ("Checksum", "<1>", "=1"),
+        ("sra_md5", "<1>", ""),
+    ] {
+        let report = format!("run_accession\tfastq_ftp\t{column}\nR\thost/1.fq\t{cell}");
+        assert_eq!(summary(&report), format!("R: https://host/1.fq{more}"));
+    }
+    let sheet = read("run_accession\tfastq_ftp\nR1\t\nR2\thost/2.fq").unwrap();
+    assert!(sheet.check_has_files("R1").is_err() && sheet.check_has_files("R2").is_ok());
+    let both = read("sample,file,md5,sha256\na,1.fq,<1>,<2><2>").unwrap();
+    assert!(both.checksums().values().all(StatedChecksum::has_both) && both.checksums().len() == 1);
 }
 
 #[test]
@@ -99,7 +241,12 @@ fn what_could_lose_reads_or_skip_a_checksum_is_refused() {
         ("run_accession,fastq_ftp,extra\na,host/1.fq,2.fq", "\"extra\" looks like input"),
         ("sample,R1,r1\na,1.fq,2.fq", "say the same"),
         ("sample,fastq_1,fastq_2,fasta\na,,2.fq,a.fa", "only a mate"),
-        ("run_accession\tfastq_ftp\na\t", "names no file"),
+        ("sample,file\na,", "names no file"),
+        ("sample,file,fastq_ftp\na,extra.fq,host/1.fq;host/2.fq", "\"fastq_ftp\" looks like input"),
+        ("sample,file,mate,md5_2\na,1.fq,,<2>", "names none of the row's files"),
+        ("sample,file,raw_md5\na,1.fq,<1>", "names none of the row's files"),
+        ("sample,file,md5,md5_1\na,1.fq,<1>,<2>", "contradicts"),
+        ("sample,file,sha1\na,1.fq,<1>11111111", "neither an MD5 nor a SHA-256"),
         ("sample\tfile\na\thost/1.fastq.gz;host/2.fastq.gz", "several files in one cell"),
         ("sample,file,mate,md5\na,1.fq,2.fq,<1>", "It has 1 for 2"),
         ("sample,file,md5\na,1.fq,1.2E+31", "neither an MD5 nor a SHA-256"),

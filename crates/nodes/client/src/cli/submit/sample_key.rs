@@ -90,7 +90,7 @@ impl Submit {
                 keep_input,
                 is_quiet: sample.is_small,
             };
-            let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs { samples: None });
+            let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs::default());
             let refusal = match Box::pin(self.upload(session, plan, &no_sheet, &files, identity)).await {
                 Err(refusal) => refusal,
                 found => return found,

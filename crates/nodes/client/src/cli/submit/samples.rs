@@ -25,8 +25,8 @@ use super::{
 use crate::{
     Client, InputSource, LocalFile,
     cli::{
-        UsageError, dataset,
-        given::{GivenInput, expand_cells},
+        UsageError,
+        given::{GivenInput, sheet_of_reads},
         output::{Printer, count, interruptible, unless_reader_left},
         show, study,
         submit_args::parse_name,
@@ -93,8 +93,8 @@ impl Submit {
         let (mut listed, sheet) = match names::study_in(path) {
             Some(study) => (self.kept_samples(client, study).await?, None),
             None => {
-                let sheet = SampleSheet::read(path)?;
-                (list_samples(&sheet, path)?, Some(sheet))
+                let sheet = sheet_of_reads::read(path, &self.sheet.options(), self.name.is_some())?;
+                (list_samples(&sheet, path), Some(sheet))
             }
         };
         listed.iter().try_for_each(|it| self.job_name(&it.sample).map(drop))?;
@@ -382,26 +382,15 @@ impl Submit {
     }
 }
 
-fn list_samples(sheet: &SampleSheet, path: &Path) -> anyhow::Result<Vec<Listed>> {
-    let check = || {
-        ensure!(!sheet.files().is_empty(), "it needs a column \"file\"");
-        if let Some((column, file)) = sheet.unread_files().next() {
-            bail!(
-                "its column \"{column}\" names {}, which would not be counted. Call it \"mate\", give its files rows of their own, or remove it",
-                file.display()
-            );
-        }
-        dataset::refuse_among(&sheet.files())
-    };
-    check().with_context(|| path.display().to_string())?;
+fn list_samples(sheet: &SampleSheet, path: &Path) -> Vec<Listed> {
     let listed = |(sample, cells): (&str, &[PathBuf])| Listed {
         sample: sample.into(),
         fields: sheet.fields(sample),
-        files: expand_cells(path, cells).and_then(|files| dataset::refuse_among(&files).map(|()| files)),
+        files: sheet_of_reads::files_of(sheet, path, (sample, cells)),
         stated: sheet.checksums_of(cells),
         kept: None,
     };
-    Ok(sheet.samples().map(listed).collect())
+    sheet.samples().map(listed).collect()
 }
 
 /// A study may have more samples than its submitter may have jobs. Unfinished uploads are not waited for, since they never end.
