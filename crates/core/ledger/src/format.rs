@@ -125,6 +125,8 @@ pub(crate) struct AddedIn8 {
 pub(crate) struct AddedIn9 {
     /// See [`Ledger::has_trusted_pipe`].
     pub trusted_pipes: OrdSet<JobId>,
+    /// See [`SampleRow`](crate::SampleRow).
+    pub study_rows: crate::study::StudyRows,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.
@@ -206,7 +208,7 @@ impl Ledger {
                 6 => self.migrate_to_6(),
                 7 => {}
                 8 => self.added_in_8.first_job = self.job_count,
-                9 => {}
+                9 => self.migrate_study_rows(),
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

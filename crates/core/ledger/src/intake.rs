@@ -96,6 +96,7 @@ impl Ledger {
         if let Some(&id) = self.keys.get(&key) {
             return self.open_again(id, upload.fingerprint, terms);
         }
+        self.check_study_of_key(&upload.key)?;
         upload.draft.validate().map_err(|invalid| Refusal::InvalidJob(invalid.to_string()))?;
         let id = upload.job;
         if !self.is_unknown(id) {

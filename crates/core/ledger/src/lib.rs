@@ -84,7 +84,7 @@ pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
 pub use standing::{Barrable, Standing};
 pub use study::{
-    Amendment, SampleChange, SampleCounts, SampleRecord, SampleState, Study, StudyAction, StudyId,
+    Amendment, AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow, SampleChange, SampleCounts, SampleRecord, SampleState, Study, StudyAction, StudyId,
     StudyPublication, StudyRefusal,
 };
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};

@@ -6,15 +6,18 @@
 
 mod amend;
 mod publication;
+mod sheet;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::sheet::StudyRows;
 pub use self::{
+    sheet::{AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow},
     amend::{Amendment, SampleChange},
     publication::StudyPublication,
 };
@@ -122,6 +125,10 @@ pub enum StudyAction {
     Unpublish(StudyId),
     /// Forgets the study, and cancels and deletes the jobs that are neither published nor in another.
     Delete(StudyId, UnixTime),
+    /// From format 9: records what a sheet is about to upload. It makes no version.
+    Ask(StudyId, Vec<AskedRow>),
+    /// From format 9: gives that sheet's samples their jobs, which have these parameters, in one new version.
+    Settle(StudyId, String, Vec<SettledRow>),
 }
 
 /// Why the ledger refused a [`StudyAction`].
@@ -266,7 +273,7 @@ impl Ledger {
         use StudyAction::*;
         match action {
             Open { owner, name, .. } => Some((owner, name)),
-            Amend(id, _) | Publish(id, ..) | Unpublish(id) | Delete(id, _) => {
+            Amend(id, _) | Publish(id, ..) | Unpublish(id) | Delete(id, _) | Ask(id, _) | Settle(id, ..) => {
                 self.study(*id).map(|study| (&*study.owner, &*study.name))
             }
         }
@@ -283,7 +290,11 @@ impl Ledger {
         let done = |()| Outcome::Done;
         let outcome = match action {
             StudyAction::Open { id, owner, name, params, at } => self.open_study(id, owner, name, params, at),
-            StudyAction::Amend(id, amendment) => self.amend_study(id, amendment).map(done),
+            StudyAction::Amend(id, amendment) if self.format() < 9 => self.amend_study(id, amendment).map(done),
+            StudyAction::Ask(..) | StudyAction::Settle(..) if self.format() < 9 => Ok(Outcome::Stale),
+            StudyAction::Amend(id, amendment) => self.amend_rows(id, amendment).map(done),
+            StudyAction::Ask(id, rows) => self.ask(id, rows).map(done),
+            StudyAction::Settle(id, params, rows) => self.settle(id, params, rows).map(done),
             StudyAction::Publish(id, version, page) => self.publish_study(id, version, page).map(done),
             StudyAction::Unpublish(id) => self.unpublish_study(id).map(done),
             StudyAction::Delete(id, at) => self.delete_study(id, at, changes).map(done),
@@ -337,9 +348,16 @@ impl Ledger {
         }
         let studies = &mut self.added_in_8.studies;
         studies.all.remove(&id);
-        let jobs = Vec::from_iter(study.jobs().filter(|&job| studies.places.remove(&(job, id)).is_some()));
+        let mut jobs = Vec::from_iter(study.jobs().filter(|&job| studies.places.remove(&(job, id)).is_some()));
+        if self.format() >= 9 {
+            self.added_in_9.study_rows.remove(&id);
+            let listed = OrdSet::<JobId>::from_iter(jobs.iter().copied());
+            jobs.extend(self.made_for(&study).filter(|job| !listed.contains(job)));
+        }
         for job in jobs {
-            if self.sample_of(job).is_none() {
+            if self.upload(job).is_some() {
+                self.abandon(job, true, changes);
+            } else if self.sample_of(job).is_none() {
                 self.on_job(job, changes, |work| work.fail("its study was deleted".into(), at));
                 changes.extend((self.delete(job) == Outcome::Done).then_some(Change::Job(job)));
             }

@@ -25,6 +25,7 @@ pub mod signed_url;
 mod status;
 mod storage;
 mod study;
+mod study_sheet;
 mod upload;
 #[cfg(feature = "axum")]
 pub mod web_page;
@@ -69,6 +70,7 @@ pub use study::{
     SampleState, SampleStatus, SignedStudy, StudyAmendment, StudyId, StudyManifest, StudyPage, StudyQuery,
     StudySample, StudyStatus, StudySummary, study_params,
 };
+pub use study_sheet::{SampleJobFiles, SampleRow, Sheet, SheetOutcome, SheetRow};
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, Grouping, KeyUse,
     NewUpload, STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,

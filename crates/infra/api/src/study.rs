@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    BadReceipt,
+    BadReceipt, SampleRow,
     receipt::{GridSignature, canonical, decode_canonical},
 };
 
@@ -207,6 +207,12 @@ pub struct StudyStatus {
     /// The inputs that were uploaded for any version and are kept, each before those that it includes.
     #[schema(value_type = Vec<String>)]
     pub datasets: Vec<DatasetName>,
+    /// For the newest version: the names of the files that sheets have given to each sample, and that no job of the study has read.
+    #[serde(default)]
+    pub unsent: BTreeMap<String, Vec<String>>,
+    /// On request, for the owner and the newest version: what a sheet needs to know of each sample.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rows: BTreeMap<String, SampleRow>,
 }
 
 /// What a request for a study's status may ask.
@@ -246,6 +252,13 @@ pub struct SampleStatus {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>)]
     pub files: Vec<InputSummary>,
+}
+
+impl SampleStatus {
+    /// Whether its job has failed or was cancelled, or it has had none. Then its reads may not be those that were meant.
+    pub fn is_unfinished(&self) -> bool {
+        self.job.is_none() || self.reason.as_ref().is_some_and(|it| it.starts_with(LackingSample::FAILED))
+    }
 }
 
 /// Whether a sample has a result.

@@ -120,6 +120,8 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(sources::close))
         .routes(routes!(grouping::show, grouping::note))
         .routes(routes!(studies::amend))
+        .routes(routes!(studies::sheet::ask))
+        .routes(routes!(studies::sheet::settle))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
         .routes(routes!(intake::open, keys::find))
         .routes(routes!(intake::measure))

@@ -45,7 +45,7 @@ pub enum SampleChange {
 
 impl Study {
     /// A study whose samples have never had a job takes any, so that a first sheet with wrong options can be corrected.
-    pub(super) fn check_params(&self, params: &str) -> Result<(), StudyRefusal> {
+    pub fn check_params(&self, params: &str) -> Result<(), StudyRefusal> {
         let fits = self.params == params || self.jobs().next().is_none();
         fits.then_some(()).ok_or_else(|| StudyRefusal::OtherParams(self.params.clone()))
     }

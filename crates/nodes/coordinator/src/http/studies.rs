@@ -1,6 +1,9 @@
 //! Listing, showing, changing and signing studies.
 
 pub(super) mod public;
+pub(super) mod sheet;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use assay_api::{
     Acknowledged, Cause, LackingSample, NewSample, NewStudy, Problem, SampleStatus, SignedStudy,
@@ -11,6 +14,7 @@ use assay_dataflow::JobId;
 use assay_ledger::{
     Action, Amendment, Ending, Ledger, Outcome, SampleChange, SampleRecord, SampleState, Study, StudyAction,
 };
+use assay_program::{InputSummary, without_folders};
 use axum::{
     Json,
     extract::{Path, Query, State},
@@ -50,7 +54,7 @@ pub async fn show(
 ) -> Result<Response, Problem> {
     in_turn(move || {
         let (study, version) = find(&ledger, &caller, &text, query.to_change)?;
-        Ok(Json(status(&ledger, study, version, query.files)).into_response())
+        Ok(Json(status(&ledger, (study, version), &caller, query.files)).into_response())
     })
     .await
 }
@@ -137,30 +141,43 @@ async fn order(shared: &Shared, submitter: &Submitter, action: StudyAction) -> R
 
 fn checked_params(params: &str) -> Result<String, Problem> {
     check_name("a study's parameters", params, PARAMS_BYTES_MAX)?;
-    Ok(study_params(params))
+    let params = study_params(params);
+    // JSON may spell a line end with printable letters.
+    let names: BTreeMap<String, serde_json::Value> = serde_json::from_str(&params).expect("it was made as JSON");
+    if names.keys().any(|name| name.contains(char::is_control)) {
+        return Err(invalid("a study's parameters must have printable names"));
+    }
+    Ok(params)
 }
 
-/// A job never changes, and one that this ledger lacks is refused, so the check cannot be out of date.
-fn checked_change(ledger: &Ledger, params: &str, new: &NewSample) -> Result<SampleChange, Problem> {
-    check_name("a sample's name", &new.name, Submission::NAME_BYTES_MAX)?;
-    let refusal = |why: &str| invalid(format!("sample {}: {why}", new.name));
-    let texts = || new.fields.iter().flat_map(|(column, field)| [column, field]);
+fn check_sample(name: &str, fields: &BTreeMap<String, String>) -> Result<(), Problem> {
+    check_name("a sample's name", name, Submission::NAME_BYTES_MAX)?;
+    let texts = || fields.iter().flat_map(|(column, field)| [column, field]);
     if texts().any(|text| text.contains(char::is_control))
         || texts().map(String::len).sum::<usize>() > NewSample::FIELDS_BYTES_MAX
     {
-        return Err(refusal(&format!(
-            "its fields must be printable, and under {} bytes",
-            NewSample::FIELDS_BYTES_MAX
-        )));
+        let most = NewSample::FIELDS_BYTES_MAX;
+        return Err(invalid(format!("sample {name}: its fields must be printable, and under {most} bytes")));
     }
+    Ok(())
+}
+
+/// A job never changes, and one that this ledger lacks is refused, so the check cannot be out of date.
+fn check_job(ledger: &Ledger, params: &str, sample: &str, job: JobId) -> Result<(), Problem> {
+    let found = ledger.job(job).ok_or_else(|| invalid(format!("sample {sample}: there is no job {job}")))?;
+    let program = &found.pipeline.program;
+    if program.name != "tidewater" || study_params(&program.params) != params {
+        return Err(invalid(format!("sample {sample}: job {job} is not a count of k-mers with {params}")));
+    }
+    Ok(())
+}
+
+fn checked_change(ledger: &Ledger, params: &str, new: &NewSample) -> Result<SampleChange, Problem> {
+    check_sample(&new.name, &new.fields)?;
     Ok(match (new.job, &new.problem) {
         _ if new.remove => SampleChange::Remove,
         (Some(job), _) => {
-            let found = ledger.job(job).ok_or_else(|| refusal(&format!("there is no job {job}")))?;
-            let program = &found.pipeline.program;
-            if program.name != "tidewater" || study_params(&program.params) != params {
-                return Err(refusal(&format!("job {job} is not a count of k-mers with {params}")));
-            }
+            check_job(ledger, params, &new.name, job)?;
             SampleChange::Job { job, replaces: new.replaces }
         }
         (None, Some(problem)) => {
@@ -235,6 +252,8 @@ fn no_study(text: &str) -> Problem {
 
 pub(super) fn summary(ledger: &Ledger, study: &Study, version: u32) -> StudySummary {
     let counts = study.counts_in(version);
+    let earlier = study.samples_in(version).filter(|_| version < study.version);
+    let deleted = earlier.filter(|(_, record)| is_deleted_since(ledger, record)).count() as u32;
     StudySummary {
         id: study.id,
         name: study.name.clone(),
@@ -242,57 +261,65 @@ pub(super) fn summary(ledger: &Ledger, study: &Study, version: u32) -> StudySumm
         version,
         params: study.params.clone(),
         created_at: study.created,
-        counted: counts.counted,
+        counted: counts.counted - deleted,
         counting: counts.counting,
-        lacking: counts.lacking,
+        lacking: counts.lacking + deleted,
         publication: ledger.published_study(study.id).map(|(_, publication)| public::page(publication)),
     }
 }
 
-pub(super) fn status(ledger: &Ledger, study: &Study, version: u32, with_files: bool) -> StudyStatus {
-    let samples = study.samples_in(version).map(|(name, record)| sample(ledger, name, record, with_files));
-    let kept = study.jobs().rev().filter_map(|job| ledger.kept_input(ledger.closed_input(job)?.name).ok());
-    let mut datasets = Vec::from_iter(kept.map(|kept| kept.input.name));
-    datasets.dedup();
-    StudyStatus { summary: summary(ledger, study, version), samples: samples.collect(), datasets }
-}
-
-fn sample(ledger: &Ledger, name: &str, record: &SampleRecord, with_files: bool) -> SampleStatus {
-    let (state, root, reason) = match &record.state {
-        SampleState::Counting => (assay_api::SampleState::Counting, None, None),
-        SampleState::Counted(root) => (assay_api::SampleState::Counted, Some(*root), None),
-        SampleState::Unsubmitted(why) => (assay_api::SampleState::Lacking, None, Some(why.clone())),
-        state => {
-            let reason = match record.job.and_then(|id| ledger.job(id)?.ending.as_ref()) {
-                Some(Ending::Failed { reason, .. }) => format!("{}: {reason}", LackingSample::FAILED),
-                _ => why_lacking(state).into(),
-            };
-            (assay_api::SampleState::Lacking, None, Some(reason))
+/// Only the owner sees local folders, and what a client has said of a file that it refused.
+pub(super) fn status(ledger: &Ledger, (study, version): (&Study, u32), caller: &str, with_files: bool) -> StudyStatus {
+    let (is_owner, is_newest) = (study.owner == caller, version == study.version);
+    let shown = |name: &str| if is_owner { name } else { without_folders(name) }.to_owned();
+    let sample = |(name, record): (&str, &SampleRecord)| {
+        let (state, reason) = state_now(ledger, record, is_owner);
+        // An earlier version is no stand-in: it may lack a lane, or have one that was replaced.
+        let files = record.job.filter(|_| with_files).and_then(|job| ledger.files_read_by(job));
+        let file = |file: &InputSummary| InputSummary { name: shown(&file.shown().name), ..file.clone() };
+        SampleStatus {
+            name: name.into(),
+            version: record.number,
+            fields: (*record.fields).clone(),
+            state,
+            job: record.job,
+            root: if let SampleState::Counted(root) = record.state { Some(root) } else { None },
+            reason,
+            dataset: record.job.and_then(|job| ledger.kept_reads_of(job)),
+            files: files.into_iter().flatten().map(file).collect(),
         }
     };
-    // An earlier version is no stand-in: it may lack a lane, or have one that was replaced.
-    let job = record.job.and_then(|id| ledger.job(id));
-    let latest = job.and_then(|job| match job.dataset.and_then(|name| ledger.kept_input(name).ok()) {
-        Some(kept) => {
-            let inputs = ledger.included(&kept.input.includes).chain([kept.input]);
-            let files = inputs.filter(|_| with_files).flat_map(|input| input.files.iter());
-            Some((Some(kept.input.name), Vec::from_iter(files)))
-        }
-        None if job.is_deleted || matches!(job.ending, Some(Ending::Failed { .. })) => None,
-        None => Some((None, job.inputs.iter().filter(|_| with_files).collect())),
-    });
-    let (dataset, files) = latest.unwrap_or_default();
-    SampleStatus {
-        name: name.into(),
-        version: record.number,
-        fields: (*record.fields).clone(),
-        state,
-        job: record.job,
-        root,
-        reason,
-        dataset,
-        files: files.into_iter().map(|file| file.shown()).collect(),
+    let jobs = ledger.made_for(study).filter(|&job| ledger.sample_of(job).is_none()).chain(study.jobs().rev());
+    let kept = jobs.filter_map(|job| ledger.kept_input(ledger.closed_input(job)?.name).ok());
+    let mut seen = BTreeSet::new();
+    let now = ledger.current_rows(study);
+    let unsent = now.rows().filter(|(_, row)| is_newest && !row.unsent.is_empty());
+    StudyStatus {
+        summary: summary(ledger, study, version),
+        samples: study.samples_in(version).map(sample).collect(),
+        datasets: kept.map(|kept| kept.input.name).filter(|&name| seen.insert(name)).collect(),
+        unsent: unsent.map(|(name, row)| (name.into(), row.unsent.iter().map(|it| shown(&it.name)).collect())).collect(),
+        rows: if with_files && is_owner && is_newest { sheet::rows(ledger, study) } else { BTreeMap::new() },
     }
+}
+
+/// Whether an earlier version lists a result that has been deleted since. Its manifest stays as it was signed.
+fn is_deleted_since(ledger: &Ledger, record: &SampleRecord) -> bool {
+    matches!(record.state, SampleState::Counted(_))
+        && record.job.and_then(|id| ledger.job(id)).is_none_or(|job| job.is_deleted)
+}
+
+/// Whether the sample has a result, and otherwise why not.
+fn state_now(ledger: &Ledger, record: &SampleRecord, is_owner: bool) -> (assay_api::SampleState, Option<String>) {
+    let reason = match (&record.state, record.job.and_then(|id| ledger.job(id)?.ending.as_ref())) {
+        _ if is_deleted_since(ledger, record) => format!("{} after this version was made", LackingSample::DELETED),
+        (SampleState::Counting, _) => return (assay_api::SampleState::Counting, None),
+        (SampleState::Counted(_), _) => return (assay_api::SampleState::Counted, None),
+        (SampleState::Unsubmitted(why), _) if is_owner => why.clone(),
+        (_, Some(Ending::Failed { reason, .. })) => format!("{}: {reason}", LackingSample::FAILED),
+        (state, _) => why_lacking(state).into(),
+    };
+    (assay_api::SampleState::Lacking, Some(reason))
 }
 
 fn why_lacking(state: &SampleState) -> &'static str {
