@@ -84,8 +84,8 @@ pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
 pub use standing::{Barrable, Standing};
 pub use study::{
-    Amendment, AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow, SampleChange, SampleCounts, SampleRecord, SampleState, Study, StudyAction, StudyId,
-    StudyPublication, StudyRefusal,
+    Amendment, AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleChange, SampleCounts, SampleRecord,
+    SampleRow, SampleState, SettledRow, Study, StudyAction, StudyId, StudyPublication, StudyRefusal,
 };
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;

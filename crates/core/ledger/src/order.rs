@@ -296,10 +296,12 @@ impl Ledger {
             return Outcome::Refused(Refusal::Untagged);
         }
         let fields = action.fields();
-        let harmed = self.studies_harmed_by(&action).into_iter().map(|it| Subject::Study(&it.owner, &it.name));
+        let harmed =
+            self.studies_harmed_by(&action).into_iter().map(|it| Subject::Study(&it.owner, &it.name));
         let harmed = Vec::from_iter(harmed.map(|it| Hash::of_value("assay subject", &it)));
-        let is_about_same =
-            |edit: &Edit| edit.subject == subject && edit.fields & fields != 0 || harmed.contains(&edit.subject);
+        let is_about_same = |edit: &Edit| {
+            edit.subject == subject && edit.fields & fields != 0 || harmed.contains(&edit.subject)
+        };
         let is_overtaken = unseen.is_none_or(|unseen| unseen.iter().any(is_about_same));
         if is_overtaken && !self.undoes_nothing(&action) {
             return Outcome::Refused(Refusal::Overtaken);

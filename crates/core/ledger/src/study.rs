@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sheet::StudyRows;
 pub use self::{
-    sheet::{AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow},
     amend::{Amendment, SampleChange},
     publication::StudyPublication,
+    sheet::{AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow},
 };
 use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
 
@@ -290,7 +290,9 @@ impl Ledger {
         let done = |()| Outcome::Done;
         let outcome = match action {
             StudyAction::Open { id, owner, name, params, at } => self.open_study(id, owner, name, params, at),
-            StudyAction::Amend(id, amendment) if self.format() < 9 => self.amend_study(id, amendment).map(done),
+            StudyAction::Amend(id, amendment) if self.format() < 9 => {
+                self.amend_study(id, amendment).map(done)
+            }
             StudyAction::Ask(..) | StudyAction::Settle(..) if self.format() < 9 => Ok(Outcome::Stale),
             StudyAction::Amend(id, amendment) => self.amend_rows(id, amendment).map(done),
             StudyAction::Ask(id, rows) => self.ask(id, rows).map(done),
@@ -348,7 +350,8 @@ impl Ledger {
         }
         let studies = &mut self.added_in_8.studies;
         studies.all.remove(&id);
-        let mut jobs = Vec::from_iter(study.jobs().filter(|&job| studies.places.remove(&(job, id)).is_some()));
+        let mut jobs =
+            Vec::from_iter(study.jobs().filter(|&job| studies.places.remove(&(job, id)).is_some()));
         if self.format() >= 9 {
             self.added_in_9.study_rows.remove(&id);
             let listed = OrdSet::<JobId>::from_iter(jobs.iter().copied());

@@ -63,7 +63,9 @@ impl FileContents {
         self.bytes == other.bytes
             && match self.sha256.zip(other.sha256) {
                 Some((one, other)) => one == other,
-                None => self.bytes == 0 || self.fingerprint.is_some() && self.fingerprint == other.fingerprint,
+                None => {
+                    self.bytes == 0 || self.fingerprint.is_some() && self.fingerprint == other.fingerprint
+                }
             }
     }
 }

@@ -24,6 +24,8 @@ pub type StudyId = JobId;
 pub const STUDY_FILE: &str = "study.json";
 /// The folder beside it that has a folder for each sample.
 pub const SAMPLES_FOLDER: &str = "samples";
+/// What common file systems allow a name.
+const FOLDER_BYTES_MAX: usize = 255;
 
 /// What the grid signs about one version of a study.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -78,6 +80,7 @@ pub struct StudySample {
 
 impl StudySample {
     /// Where its result is, within a fetched study. Whatever could lead out of the folder, or is refused by Windows, is written as in a URL.
+    /// A name that is then too long is cut, and ends in `%%` and a hash, as no other does.
     pub fn folder(&self) -> PathBuf {
         let mut name = String::new();
         for (at, letter) in self.name.char_indices() {
@@ -90,6 +93,10 @@ impl StudySample {
             } else {
                 name.push(letter);
             }
+        }
+        if name.len() > FOLDER_BYTES_MAX {
+            let end = format!("%%{:.32}", Hash::of_value("assay sample folder", &self.name));
+            name.replace_range(name.floor_char_boundary(FOLDER_BYTES_MAX - end.len()).., &end);
         }
         [SAMPLES_FOLDER, &name].iter().collect()
     }
@@ -434,5 +441,9 @@ mod tests {
             ["Zoë 1.5_a", "..", "a/../b", "a%2Fb"].map(folder),
             ["Zoë 1.5_a", "%2E%2E", "a%2F..%2Fb", "a%252Fb"]
         );
+        let long = ["?".repeat(85), "?".repeat(90), "?".repeat(91)];
+        let long = [&*long[0], &long[1], &long[2]].map(|name| sample(name).folder());
+        assert!(long[0].ends_with("%3F".repeat(85)) && long[1] != long[2]);
+        assert!(long.iter().all(|folder| folder.file_name().unwrap().len() <= FOLDER_BYTES_MAX));
     }
 }

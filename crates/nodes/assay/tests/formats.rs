@@ -207,7 +207,12 @@ fn read_and_extend_study(grid: &Grid) -> Result<()> {
 
     grid.run("lab reads --bases 20K --seed 4 --out 4.fq")?;
     grid.write("may.csv", "sample,file\nharbour,4.fq\n".into())?;
-    grid.run("job submit --wait --name coast --samples may.csv")?;
+    let sheet = "job submit --wait --name coast --samples may.csv";
+    if let Err(refusal) = grid.run(sheet) {
+        assert!(refusal.to_string().contains("cluster activate"), "{refusal}");
+        grid.run("cluster activate")?;
+        grid.run(sheet)?;
+    }
     let harbour = grid.json::<StudyStatus>("study status coast@3")?.samples.remove(0);
     assert_eq!((harbour.root, &*harbour.fields["site"]), (grid.reference("1.fq 2.fq 4.fq")?, "north"));
 

@@ -14,9 +14,12 @@ use assay_api::{Receipt, SAMPLES_FOLDER, STUDY_FILE, SignedStudy, StudySample};
 use assay_commitment::NodeId;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
-use crate::{Client, Selection, result_folder::on_every_core, staging, verify_selection};
+use crate::{
+    Client, Selection, params::RECHECK_EVERY, result_folder::on_every_core, staging, submit::is_outage,
+    verify_selection,
+};
 
 /// A small sample's time goes to round trips and to waiting for the disk.
 const SAMPLES_IN_FLIGHT: usize = 8;
@@ -121,13 +124,21 @@ impl Client {
         progress.set_length(signed.manifest.samples.len() as u64);
         let fetch = |sample: StudySample| {
             let (client, selection, folder) = (self.clone(), selection.clone(), out.join(sample.folder()));
+            let progress = progress.clone();
             // A task of its own, since it waits for the disk. A set stops its tasks when it is dropped.
             let mut task = JoinSet::new();
             task.spawn(async move {
                 let fetch = async {
                     let hidden = ProgressBar::hidden();
-                    let signed =
-                        client.fetch_selection(sample.job, &selection, &folder, pinned, &hidden).await?;
+                    // Only a fetch that has not begun gives up in an outage.
+                    let signed = loop {
+                        match client.fetch_selection(sample.job, &selection, &folder, pinned, &hidden).await {
+                            Err(why) if is_outage(&why) && progress.position() > 0 => {
+                                sleep(RECHECK_EVERY).await
+                            }
+                            fetched => break fetched?,
+                        }
+                    };
                     check_is_of(&sample, &signed.receipt)?;
                     anyhow::Ok(
                         selection.apply(&signed.files)?.iter().map(|file| file.piece.bytes).sum::<u64>(),

@@ -7,6 +7,8 @@
 //! An upload may be a day's work. So its saved parts are discarded only when the input itself is malformed, and every
 //! retry would fail in the same place.
 
+mod probe;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail, ensure};

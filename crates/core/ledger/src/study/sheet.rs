@@ -12,7 +12,9 @@ use assay_program::{InputSummary, SampleFile, UnsentFile, key_in_study, study_of
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Amendment, SUBMITTER_BYTES_MAX, SampleChange, SampleRecord, SampleState, Study, StudyId, StudyRefusal};
+use super::{
+    Amendment, SUBMITTER_BYTES_MAX, SampleChange, SampleRecord, SampleState, Study, StudyId, StudyRefusal,
+};
 use crate::{Action, Ending, Ledger, Refusal};
 
 /// What a row counts for, however empty it is.
@@ -109,7 +111,8 @@ pub enum RowVerdict {
 
 impl SampleRow {
     fn bytes(&self, name: &str) -> u64 {
-        let texts = |file: &SampleFile| file.name.len() + file.checksums.iter().map(String::len).sum::<usize>();
+        let texts =
+            |file: &SampleFile| file.name.len() + file.checksums.iter().map(String::len).sum::<usize>();
         let counted = self.files.iter().flat_map(|(_, files)| files);
         let counted = counted.map(|file| texts(file) + size_of_val(&file.addresses[..]));
         let files = counted.chain(self.unsent.iter().map(|file| file.name.len()));
@@ -194,7 +197,10 @@ impl<'a> CurrentRows<'a> {
     }
 
     /// How a row that is current changes what is signed. Reads and fields change together, or not at all.
-    fn change(&self, SettledRow { read, fields, outcome }: &SettledRow) -> Option<(BTreeMap<String, String>, SampleChange)> {
+    fn change(
+        &self,
+        SettledRow { read, fields, outcome }: &SettledRow,
+    ) -> Option<(BTreeMap<String, String>, SampleChange)> {
         let earlier = self.record(&read.name);
         let change = match outcome {
             Ok(new) => SampleChange::Job { job: new.job, replaces: self.job(&read.name) },
@@ -203,7 +209,8 @@ impl<'a> CurrentRows<'a> {
             }
             Err(_) => return None,
         };
-        let emptied = earlier.iter().flat_map(|it| it.fields.keys()).map(|column| (column.clone(), String::new()));
+        let emptied =
+            earlier.iter().flat_map(|it| it.fields.keys()).map(|column| (column.clone(), String::new()));
         Some((emptied.chain(fields.clone()).collect(), change))
     }
 
@@ -262,7 +269,9 @@ impl Ledger {
     pub fn made_for(&self, study: &Study) -> impl Iterator<Item = JobId> {
         let (owner, prefix) = (study.owner.clone(), key_in_study(study.id, ""));
         let from_first = self.keys.range((owner.clone(), prefix.clone())..);
-        from_first.take_while(move |((of, key), _)| *of == owner && key.starts_with(&prefix)).map(|(_, &id)| id)
+        from_first
+            .take_while(move |((of, key), _)| *of == owner && key.starts_with(&prefix))
+            .map(|(_, &id)| id)
     }
 
     /// Refuses a sheet before its upload, if the records of so many samples with so many bytes of names and fields would not fit.
@@ -288,7 +297,12 @@ impl Ledger {
     }
 
     /// It is all or nothing. The proposer leaves out the rows that are refused, so one that is means that it has to look again.
-    pub(super) fn settle(&mut self, id: StudyId, params: String, settled: Vec<SettledRow>) -> Result<(), Refusal> {
+    pub(super) fn settle(
+        &mut self,
+        id: StudyId,
+        params: String,
+        settled: Vec<SettledRow>,
+    ) -> Result<(), Refusal> {
         let now = self.current_rows(self.study(id).ok_or(StudyRefusal::Unknown)?);
         let (mut samples, mut rows, mut confirmed) = (Vec::new(), Vec::new(), Vec::new());
         for row in settled {
@@ -386,9 +400,14 @@ impl Ledger {
         let jobs = match action {
             _ if self.format() < 9 => Vec::new(),
             Action::Delete(job) | Action::Fail { job, .. } => vec![*job],
-            Action::DeleteDataset(name) => {
-                self.added_in_8.studies.places.keys().map(|&(job, _)| job).filter(|&job| self.job(job).is_some_and(|it| it.dataset == Some(*name))).collect()
-            }
+            Action::DeleteDataset(name) => self
+                .added_in_8
+                .studies
+                .places
+                .keys()
+                .map(|&(job, _)| job)
+                .filter(|&job| self.job(job).is_some_and(|it| it.dataset == Some(*name)))
+                .collect(),
             _ => Vec::new(),
         };
         jobs.into_iter().flat_map(|job| self.studies_of(job)).map(|(study, _)| study).collect()

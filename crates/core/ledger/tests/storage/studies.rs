@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use assay_ledger::{
-    Amendment, Barrable, Publication, SampleChange, SampleState, StudyAction, StudyPublication, StudyRefusal,
+    Amendment, AskedRow, Barrable, Publication, RowJob, RowRead, SampleChange, SampleState, SettledRow,
+    StudyAction, StudyPublication, StudyRefusal,
 };
 
 use super::*;
@@ -26,6 +27,22 @@ fn job(job: u64, replaces: Option<u64>) -> SampleChange {
 fn amend(samples: &[(&str, SampleChange)]) -> Action {
     let samples = samples.iter().map(|(name, change)| (name.to_string(), Default::default(), change.clone()));
     action(StudyAction::Amend(STUDY, Amendment { params: "k31".into(), samples: samples.collect() }))
+}
+
+/// The two orders of a sheet that has just read the study, and gives the sample "a" this job.
+fn sheet(grid: &Grid, job: u64) -> [Action; 2] {
+    let now = grid.ledger.current_rows(grid.ledger.study(STUDY).unwrap());
+    let read = RowRead {
+        name: "a".into(),
+        revision: now.row("a").map_or(0, |row| row.revision),
+        job: now.record("a").and_then(|record| record.job),
+        wish: Some(Hash::of_value("wish", &job)),
+    };
+    let asked = AskedRow { read: read.clone(), unsent: Vec::new(), replaces: false };
+    let outcome = Ok(RowJob { job: JobId(job), files: Vec::new(), settles: Vec::new(), is_kept: false });
+    let settled = SettledRow { read, fields: Default::default(), outcome };
+    [StudyAction::Ask(STUDY, vec![asked]), StudyAction::Settle(STUDY, "k31".into(), vec![settled])]
+        .map(action)
 }
 
 fn publish(version: u32) -> Action {
@@ -107,6 +124,42 @@ fn each_change_makes_one_version_and_leaves_the_earlier_ones_as_they_were() {
     assert_eq!(grid.versions(), expected);
     assert_eq!([1, 2].map(|job| grid.ledger.is_superseded(JobId(job))), [true, false]);
     assert_eq!(grid.order(publish(3)), refused(StudyRefusal::SampleDeleted("a".into())));
+}
+
+#[test]
+fn a_sheet_gives_way_to_a_later_one_and_to_a_removal_but_not_to_its_own_repeat() {
+    let (mut grid, overtaken) = (Grid::with_study(), Outcome::Refused(Refusal::Overtaken));
+    let [ask, earlier] = sheet(&grid, 2);
+    grid.order(ask);
+    let ([ask, later], [again, repeat]) = (sheet(&grid, 3), sheet(&grid, 3));
+    let outcomes = [ask, again, earlier, later, repeat].map(|action| grid.order(action));
+    assert_eq!(outcomes, [Outcome::Done, Outcome::Done, overtaken.clone(), Outcome::Done, Outcome::Done]);
+
+    for is_removed_first in [true, false] {
+        let mut grid = Grid::with_study();
+        let ([ask, settle], remove) = (sheet(&grid, 2), amend(&[("a", SampleChange::Remove)]));
+        for action in if is_removed_first { [remove, ask] } else { [ask, remove] } {
+            assert_eq!(grid.order(action), Outcome::Done);
+        }
+        assert_eq!((grid.order(settle), grid.versions().pop()), (overtaken.clone(), Some(Vec::new())));
+    }
+    assert_eq!(grid.versions()[1..], [[("a".to_owned(), Some(3), COUNTED)]]);
+}
+
+#[test]
+fn a_deletion_that_was_held_up_does_not_take_what_a_later_sheet_has_confirmed() {
+    let mut grid = Grid::with_study();
+    let late = grid.draft(Action::Delete(JobId(1)));
+    assert_eq!(sheet(&grid, 1).map(|action| grid.order(action)), [Outcome::Done, Outcome::Done]);
+    assert_eq!(grid.apply(late), Outcome::Refused(Refusal::Overtaken));
+
+    // And no sheet confirms what has been deleted since it looked.
+    let [ask, settle] = sheet(&grid, 1);
+    assert_eq!(
+        [ask, Action::Delete(JobId(1))].map(|action| grid.order(action)),
+        [Outcome::Done, Outcome::Done]
+    );
+    assert_eq!(grid.order(settle), Outcome::Refused(Refusal::Overtaken));
 }
 
 #[test]

@@ -68,6 +68,11 @@ impl StatedChecksum {
         all.windows(2).all(|pair| pair[0].0 != pair[1].0).then_some(Self(all))
     }
 
+    /// Each checksum, in lower-case hexadecimal.
+    pub fn digests(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(_, digits)| digits.as_str())
+    }
+
     /// Whether it has an MD5. The grid records none, so that can be compared only by reading the file.
     pub fn has_md5(&self) -> bool {
         self.of(Algorithm::Md5).is_some()

@@ -105,26 +105,34 @@ fn a_new_client_submits_the_new_kernel_once_the_hosts_and_half_of_the_workers_ha
 }
 
 #[test]
-fn a_sheets_jobs_from_before_the_upgrade_become_a_study_after_it() {
+fn a_study_of_the_previous_release_grows_after_the_upgrade() {
     let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 2", "100K");
-    let sheet = grid.cluster.dir().join("sheet.csv");
-    fs::write(&sheet, format!("sample,file\nann,{}\n", grid.reads.file.display())).unwrap();
-    let words = ["job", "submit", "--wait", "--name", "march", "--samples", sheet.to_str().unwrap()];
-    let jobs = grid.cluster.command(words).succeed().unwrap();
-    assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
+    let (lane, other) = (Reads::new("100K", 2), Reads::new("100K", 3));
+    let (sheet, first) = (grid.cluster.dir().join("sheet.csv"), grid.reads.file.clone());
+    let list = |rows: &[(&str, &Path)]| {
+        let rows =
+            String::from_iter(rows.iter().map(|(sample, file)| format!("{sample},{}\n", file.display())));
+        fs::write(&sheet, format!("sample,file\n{rows}")).unwrap();
+    };
+    let words =
+        ["job", "submit", "--wait", "--keep-input", "--name", "march", "--samples", sheet.to_str().unwrap()];
+    list(&[("ann", &first), ("bo", Path::new("absent.fq"))]);
+    grid.cluster.command(words).succeed().unwrap_err();
+    list(&[("ann", &first)]);
     grid.install_on_host(0, &assay());
-    assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
-    assert_eq!(grid.new_client(["study", "list", "--json"]).succeed().unwrap().trim(), "[]");
+    assert!(grid.new_client(words).succeed().unwrap_err().to_string().contains("cluster activate"));
+    let jobs = grid.cluster.command(words).succeed().unwrap();
 
     grid.activate().unwrap();
+    let expected = [assay().reference([&first, &lane.file]).unwrap(), other.root];
+    fs::remove_file(&first).unwrap();
     assert_eq!(grid.new_client(words).succeed().unwrap(), jobs);
+    // Which files the second sample lacks was not recorded.
+    list(&[("ann", &first), ("ann", &lane.file), ("bo", &other.file)]);
+    assert!(grid.new_client(words).succeed().unwrap_err().to_string().contains("--drop-unsent"));
+    grid.new_client(words).arg("--drop-unsent").succeed().unwrap();
     let status = grid.new_client(["study", "status", "march"]).succeed().unwrap();
-    assert!(status.contains(&grid.reads.root.to_string()), "{status}");
-    grid.cluster.command(["job", "status", "march-ann"]).succeed().unwrap();
-    let published = grid.new_client(["study", "publish", "march"]).output().unwrap();
-    assert!(
-        published.status.success() && String::from_utf8_lossy(&published.stderr).contains("local folders")
-    );
+    assert!(expected.iter().all(|root| status.contains(&root.to_string())), "{status}");
 }
 
 #[test]

@@ -104,8 +104,11 @@ impl Command {
             Self::Publish(publish) => publish.run(client, output).await,
             Self::Unpublish { study } => publish::unpublish(client, &study, output).await,
             Self::Remove { study, samples } => {
-                let StudyStatus { summary, samples: all, .. } = whole(client, &study).await?;
-                if let Some(name) = samples.iter().find(|name| all.iter().all(|it| it.name != **name)) {
+                let StudyStatus { summary, samples: all, unsent, .. } = whole(client, &study).await?;
+                if let Some(name) = samples
+                    .iter()
+                    .find(|name| !unsent.contains_key(*name) && all.iter().all(|it| it.name != **name))
+                {
                     bail!("study {study} has no sample {name}");
                 }
                 let samples =
@@ -258,19 +261,23 @@ async fn delete(client: &Client, text: &str, with_inputs: bool, output: Printer)
     refusal.map_or(Ok(()), |why| Err(anyhow!("dataset {} was not deleted: {why}", datasets[0])))
 }
 
-/// The reads of a sample's newest version.
+/// The reads of a sample's newest version. They outlast its result.
 pub(super) fn kept_input(sample: &SampleStatus) -> anyhow::Result<DatasetName> {
-    match (sample.dataset, &sample.reason) {
-        (_, Some(reason)) => bail!("its study lacks it: {reason}"),
-        (Some(kept), None) => Ok(kept),
+    match (sample.dataset.filter(|_| !sample.is_unfinished()), &sample.reason) {
+        (Some(kept), _) => Ok(kept),
+        (None, Some(reason)) => bail!("its study lacks it: {reason}"),
         (None, None) => {
             bail!("its reads are not kept. To keep them, submit its sheet again with --keep-input")
         }
     }
 }
 
-/// These names, with the kept inputs of each `study:STUDY` in its place: one for each sample that the study does not lack.
-pub(super) async fn expand(client: &Client, names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+/// These names, with the kept inputs of each `study:STUDY` in its place: one for each sample.
+pub(super) async fn expand(
+    client: &Client,
+    names: &[PathBuf],
+    allow_lacking: bool,
+) -> anyhow::Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
     for name in names {
         let Some(text) = names::study_in(name) else {
@@ -279,8 +286,14 @@ pub(super) async fn expand(client: &Client, names: &[PathBuf]) -> anyhow::Result
         };
         let StudyStatus { summary: study, samples, .. } = client.study(text).await?;
         let (lacking, samples): (Vec<_>, Vec<_>) =
-            samples.iter().partition(|it| it.state == SampleState::Lacking);
+            samples.iter().partition(|it| it.state == SampleState::Lacking && kept_input(it).is_err());
         ensure!(!samples.is_empty(), "study {text} has no sample with reads");
+        if let Some(lacking) =
+            show::lacking(lacking.iter().filter_map(|it| Some((&*it.name, it.reason.as_deref()?))))
+        {
+            ensure!(allow_lacking, "{lacking}\nTo count only the other samples, give --allow-lacking");
+            eprintln!("warning: {lacking}");
+        }
         for sample in &samples {
             let kept =
                 kept_input(sample).with_context(|| format!("sample {} of study {text}", sample.name))?;
@@ -292,11 +305,6 @@ pub(super) async fn expand(client: &Client, names: &[PathBuf]) -> anyhow::Result
             study.name,
             study.version
         );
-        if let Some(lacking) =
-            show::lacking(lacking.iter().filter_map(|it| Some((&*it.name, it.reason.as_deref()?))))
-        {
-            eprintln!("warning: {lacking}");
-        }
     }
     Ok(expanded)
 }

@@ -1,8 +1,10 @@
 //! `assay job submit`.
 
 mod lanes;
+mod listed;
 mod sample_key;
 mod samples;
+mod study_sheet;
 
 use std::path::PathBuf;
 
@@ -70,6 +72,12 @@ pub struct Submit {
     /// If the study has a sample of the sheet already, count only the files that the sheet lists. Otherwise they are further lanes
     #[arg(long, requires_all = ["samples", "name"], conflicts_with = "pipeline")]
     replace: bool,
+    /// Do without the files that earlier sheets gave these samples, and that were refused or never uploaded
+    #[arg(long, requires_all = ["samples", "name"], conflicts_with = "pipeline")]
+    drop_unsent: bool,
+    /// Let study:STUDY leave out the samples that the study lacks
+    #[arg(long, conflicts_with = "samples")]
+    allow_lacking: bool,
     #[command(flatten)]
     risk_args: RiskArgs,
     /// Any text. Submitting again with the same key resumes the upload, or finds its job for as long as the grid has that
@@ -111,6 +119,8 @@ struct Session<'a> {
     client: Client,
     catalog: &'a dyn Catalog,
     read: FilesRead,
+    /// Held while a file is parsed only to be compared.
+    reading: tokio::sync::Mutex<()>,
 }
 
 impl Submit {
@@ -125,7 +135,13 @@ impl Submit {
             return Err(UsageError(SheetArgs::NO_FILES.into()).into());
         }
         let planner = self.kmer_planner()?;
-        let session = Session { grid, client: grid.connect()?, catalog, read: FilesRead::default() };
+        let session = Session {
+            grid,
+            client: grid.connect()?,
+            catalog,
+            read: FilesRead::default(),
+            reading: Default::default(),
+        };
         if let Some(sheet) = sheet {
             return Box::pin(self.count_each_sample(sheet, &session, output)).await;
         }
@@ -135,7 +151,7 @@ impl Submit {
         let (name, keep_input) = (self.name.clone(), self.room.options().keep_input);
         let identity =
             Identity { key, name, resume, stated: Default::default(), keep_input, is_quiet: false };
-        let files = study::expand(&session.client, &self.files).await?;
+        let files = study::expand(&session.client, &self.files, self.allow_lacking).await?;
         let (id, is_earlier) = self.upload(&session, planner, &self.sheet, &files, identity).await?;
         let client = session.client;
         if is_earlier {
@@ -154,7 +170,7 @@ impl Submit {
     /// Returns once the job is acknowledged, and says whether its key had made it earlier.
     async fn upload(
         &self,
-        Session { grid, client, catalog, read }: &Session<'_>,
+        Session { grid, client, catalog, read, .. }: &Session<'_>,
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],

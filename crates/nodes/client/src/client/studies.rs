@@ -2,8 +2,8 @@
 
 use anyhow::Context;
 use assay_api::{
-    Acknowledged, Cause, NewStudy, NewStudyPage, PublishedAt, SignedStudy, StudyAmendment, StudyId,
-    StudyQuery, StudyStatus, StudySummary,
+    Acknowledged, Cause, NewStudy, NewStudyPage, PublishedAt, Sheet, SheetOutcome, SignedStudy,
+    StudyAmendment, StudyId, StudyQuery, StudyStatus, StudySummary,
 };
 use assay_commitment::NodeId;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -51,13 +51,24 @@ impl Client {
         opening.await.map(|Acknowledged { id }| id)
     }
 
-    /// Adds or changes samples. It undoes nothing, since it names each job that it replaces.
+    /// Changes or removes samples, whatever they are now. It is refused if another change to the study overtakes it.
     pub async fn amend_study(&self, id: StudyId, amendment: &StudyAmendment) -> Result<StudySummary, Error> {
-        let path = &format!("/v1/studies/{id}/samples");
-        if amendment.samples.iter().any(|sample| sample.remove) {
-            return self.post_edit(path, amendment).await;
-        }
-        self.edit_until_in_turn(|client| async move { client.post(path, amendment).await }).await
+        self.post_edit(&format!("/v1/studies/{id}/samples"), amendment).await
+    }
+
+    /// Records what a sheet is about to upload.
+    pub async fn ask_study(&self, id: StudyId, sheet: &Sheet) -> Result<SheetOutcome, Error> {
+        self.post_sheet(&format!("/v1/studies/{id}/ask"), sheet).await
+    }
+
+    /// Gives a sheet's samples their jobs and fields.
+    pub async fn settle_study(&self, id: StudyId, sheet: &Sheet) -> Result<SheetOutcome, Error> {
+        self.post_sheet(&format!("/v1/studies/{id}/settle"), sheet).await
+    }
+
+    /// It undoes nothing, since each row names the revision that it has read.
+    async fn post_sheet(&self, path: &str, sheet: &Sheet) -> Result<SheetOutcome, Error> {
+        self.edit_until_in_turn(|client| async move { client.post(path, sheet).await }).await
     }
 
     /// Gives a version of a study a public page, or edits that page.

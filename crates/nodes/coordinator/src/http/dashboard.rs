@@ -60,7 +60,11 @@ pub async fn study_view(
 ) -> JsonReply<StudyView> {
     in_turn(move || {
         let (study, version) = studies::find(&ledger, &caller, &text, false)?;
-        Ok(Json(StudyView::of(studies::status(&ledger, (study, version), &caller, false), study.version, &query)))
+        Ok(Json(StudyView::of(
+            studies::status(&ledger, (study, version), &caller, false),
+            study.version,
+            &query,
+        )))
     })
     .await
 }

@@ -143,7 +143,8 @@ fn checked_params(params: &str) -> Result<String, Problem> {
     check_name("a study's parameters", params, PARAMS_BYTES_MAX)?;
     let params = study_params(params);
     // JSON may spell a line end with printable letters.
-    let names: BTreeMap<String, serde_json::Value> = serde_json::from_str(&params).expect("it was made as JSON");
+    let names: BTreeMap<String, serde_json::Value> =
+        serde_json::from_str(&params).expect("it was made as JSON");
     if names.keys().any(|name| name.contains(char::is_control)) {
         return Err(invalid("a study's parameters must have printable names"));
     }
@@ -269,7 +270,12 @@ pub(super) fn summary(ledger: &Ledger, study: &Study, version: u32) -> StudySumm
 }
 
 /// Only the owner sees local folders, and what a client has said of a file that it refused.
-pub(super) fn status(ledger: &Ledger, (study, version): (&Study, u32), caller: &str, with_files: bool) -> StudyStatus {
+pub(super) fn status(
+    ledger: &Ledger,
+    (study, version): (&Study, u32),
+    caller: &str,
+    with_files: bool,
+) -> StudyStatus {
     let (is_owner, is_newest) = (study.owner == caller, version == study.version);
     let shown = |name: &str| if is_owner { name } else { without_folders(name) }.to_owned();
     let sample = |(name, record): (&str, &SampleRecord)| {
@@ -289,7 +295,8 @@ pub(super) fn status(ledger: &Ledger, (study, version): (&Study, u32), caller: &
             files: files.into_iter().flatten().map(file).collect(),
         }
     };
-    let jobs = ledger.made_for(study).filter(|&job| ledger.sample_of(job).is_none()).chain(study.jobs().rev());
+    let jobs =
+        ledger.made_for(study).filter(|&job| ledger.sample_of(job).is_none()).chain(study.jobs().rev());
     let kept = jobs.filter_map(|job| ledger.kept_input(ledger.closed_input(job)?.name).ok());
     let mut seen = BTreeSet::new();
     let now = ledger.current_rows(study);
@@ -298,7 +305,9 @@ pub(super) fn status(ledger: &Ledger, (study, version): (&Study, u32), caller: &
         summary: summary(ledger, study, version),
         samples: study.samples_in(version).map(sample).collect(),
         datasets: kept.map(|kept| kept.input.name).filter(|&name| seen.insert(name)).collect(),
-        unsent: unsent.map(|(name, row)| (name.into(), row.unsent.iter().map(|it| shown(&it.name)).collect())).collect(),
+        unsent: unsent
+            .map(|(name, row)| (name.into(), row.unsent.iter().map(|it| shown(&it.name)).collect()))
+            .collect(),
         rows: if with_files && is_owner && is_newest { sheet::rows(ledger, study) } else { BTreeMap::new() },
     }
 }
@@ -310,9 +319,15 @@ fn is_deleted_since(ledger: &Ledger, record: &SampleRecord) -> bool {
 }
 
 /// Whether the sample has a result, and otherwise why not.
-fn state_now(ledger: &Ledger, record: &SampleRecord, is_owner: bool) -> (assay_api::SampleState, Option<String>) {
+fn state_now(
+    ledger: &Ledger,
+    record: &SampleRecord,
+    is_owner: bool,
+) -> (assay_api::SampleState, Option<String>) {
     let reason = match (&record.state, record.job.and_then(|id| ledger.job(id)?.ending.as_ref())) {
-        _ if is_deleted_since(ledger, record) => format!("{} after this version was made", LackingSample::DELETED),
+        _ if is_deleted_since(ledger, record) => {
+            format!("{} after this version was made", LackingSample::DELETED)
+        }
         (SampleState::Counting, _) => return (assay_api::SampleState::Counting, None),
         (SampleState::Counted(_), _) => return (assay_api::SampleState::Counted, None),
         (SampleState::Unsubmitted(why), _) if is_owner => why.clone(),
@@ -333,18 +348,19 @@ fn why_lacking(state: &SampleState) -> &'static str {
 /// Made only of facts that no later command can change, so a version is signed only once all its jobs have ended.
 fn manifest_of(study: &Study, version: u32) -> Result<StudyManifest, Problem> {
     let (name, counts) = (&study.name, study.counts_in(version));
+    let word = assay_program::shell_word(name);
     if counts.counting > 0 {
         let mut earlier = (1..version).rev().take(1).filter(|&it| study.counts_in(it).counting == 0);
         let earlier = earlier.next().map(|it| format!(". The version before it is ready, as {name}@{it}"));
         return Err(Cause::Conflict.because(format!(
-            "study {name} is not ready: {} of its samples are still being counted. `assay study wait {name}` returns when it is{}",
+            "study {name} is not ready: {} of its samples are still being counted. `assay study wait {word}` returns when it is{}",
             counts.counting,
             earlier.unwrap_or_default()
         )));
     }
     // Until a sample has a job, the study's parameters may change.
     if study.histories_in(version).flat_map(|(_, records)| records).all(|record| record.job.is_none()) {
-        let why = format!("no sample of study {name} has been submitted; see `assay study status {name}`");
+        let why = format!("no sample of study {name} has been submitted; see `assay study status {word}`");
         return Err(Cause::Conflict.because(why));
     }
     let (mut samples, mut lacking) = (Vec::new(), Vec::new());

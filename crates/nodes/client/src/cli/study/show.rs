@@ -47,7 +47,7 @@ pub fn studies(studies: &[StudySummary]) -> String {
     )
 }
 
-pub fn status(StudyStatus { summary, samples, .. }: &StudyStatus) -> String {
+pub fn status(StudyStatus { summary, samples, unsent, .. }: &StudyStatus) -> String {
     let row = |SampleStatus { name, version, state, job, root, reason, dataset, .. }: &SampleStatus| {
         let (state, detail) = match state {
             SampleState::Counted => ("counted", root.map(|root| root.to_string())),
@@ -59,12 +59,16 @@ pub fn status(StudyStatus { summary, samples, .. }: &StudyStatus) -> String {
         format!("{name}\t{version}\t{state}\t{job}\t{kept}\t{}", detail.unwrap_or_default())
     };
     let public = public_versions(summary).map(|versions| format!(" Published: {versions}."));
+    let unsent = unsent
+        .iter()
+        .map(|(sample, files)| format!("\nAsked for, and not counted, for {sample}: {}", files.join(", ")));
     format!(
-        "{}\nIts id is {}, and it counts with {}.{}\n\n{}",
+        "{}\nIts id is {}, and it counts with {}.{}{}\n\n{}",
         headline(summary),
         summary.id,
         params(&summary.params),
         public.unwrap_or_default(),
+        String::from_iter(unsent),
         table("SAMPLE\tVERSION\tSTATE\tJOB\tREADS KEPT\tROOT OR REASON", samples, "", row)
     )
 }

@@ -1,17 +1,19 @@
 //! Submitting one sample of a sheet.
 //!
 //! Its job's idempotency key follows from the sample. So running the command again, also with a longer sheet, finds the
-//! jobs that were made, and makes only the others. The key has neither the order of a sample's rows nor the folders of its files.
+//! jobs that were made, and makes only the others. The key does not have the order of a sample's rows, and outside a study it does not
+//! have the folders of its files either.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
-use assay_api::{Cause, KeyUse, signed_url::without_signature};
+use assay_api::{Cause, KeyUse, StudyId, signed_url::without_signature};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
+use assay_program::key_in_study;
 use assay_tidewater::Params;
 
-use super::{Identity, Session, Submit, lanes, samples::RESUME};
+use super::{Identity, Session, Submit, samples::RESUME};
 use crate::{
     Client, Error, JobPlanner, TidewaterPlanner,
     cli::pipeline::SheetArgs,
@@ -33,24 +35,78 @@ pub(super) struct SampleRequest {
     pub has_contents: bool,
     /// Whether it is submitted beside others, and so has no progress bar.
     pub is_small: bool,
-    /// A study tells a sample's jobs apart, so it may have several.
-    pub is_in_study: bool,
+    pub in_study: Option<InStudy>,
+}
+
+/// A study tells a sample's jobs apart, so it may have several. Where a key has made one that is of no use, the next is tried.
+pub(super) struct InStudy {
+    /// The first key. It has all the options, and each file's address, size and version.
+    pub key: Hash,
+    /// Whether a job that a key has made can be shown to have the same reads.
+    pub can_be_compared: bool,
+    /// The sample's job, if that has no result to give.
+    pub spent: Option<JobId>,
 }
 
 impl SampleRequest {
+    pub fn new(name: String, files: Vec<PathBuf>, stated: StatedChecksums, keep_input: bool) -> Self {
+        Self { name, files, stated, keep_input, has_contents: false, is_small: false, in_study: None }
+    }
+
+    fn identity(&self, key: String, keep_input: bool) -> Identity {
+        let (name, stated) = (Some(self.name.clone()), self.stated.clone());
+        Identity { key, name, resume: RESUME.into(), stated, keep_input, is_quiet: self.is_small }
+    }
+
     /// Whether a dataset is among its files.
     pub fn reads_kept(&self) -> bool {
         self.files.iter().any(|name| is_dataset(name))
     }
 
     /// Whether it reads only a dataset, and so has nothing to upload or keep.
-    pub fn is_all_kept(&self) -> bool {
+    fn is_all_kept(&self) -> bool {
         self.files.iter().all(|name| is_dataset(name))
     }
 }
 
 impl Submit {
-    /// Returns the sample's job, and whether its key had made that earlier.
+    /// Returns the job of a sample of a study, and whether its key had made that earlier. It reads the files in the order given.
+    pub(super) async fn count_in_study(
+        &self,
+        session: &Session<'_>,
+        sample: &SampleRequest,
+        (study, InStudy { key, can_be_compared, spent }): (StudyId, &InStudy),
+    ) -> anyhow::Result<(JobId, bool)> {
+        let (client, planner, mut key) = (&session.client, self.kmer_planner()?, *key);
+        let (keep_input, no_sheet) = (sample.keep_input && !sample.is_all_kept(), SheetArgs::default());
+        loop {
+            let identity = sample.identity(key_in_study(study, key), keep_input);
+            let mut useless = None;
+            if let Some(job) = client.key_use(&identity.key).await?.filter(|it| it.submitted_input.is_some())
+            {
+                let status = client.status(job.id).await?;
+                let is_whole = status.failure.is_none()
+                    && Some(job.id) != *spent
+                    && !(keep_input && status.dataset_deleted);
+                useless = (!is_whole || !can_be_compared).then_some(job.id);
+            }
+            let useless = match useless {
+                Some(job) => job,
+                None => {
+                    match Box::pin(self.upload(session, planner, &no_sheet, &sample.files, identity)).await {
+                        Err(refusal) => match refusal.downcast_ref() {
+                            Some(OtherInput { job, .. }) if *can_be_compared => *job,
+                            _ => return Err(refusal),
+                        },
+                        found => return found,
+                    }
+                }
+            };
+            key = Hash::of_value("assay sample after a job", &(key, useless));
+        }
+    }
+
+    /// Likewise for a sample that is in no study, and so has only one job.
     pub(super) async fn count_sample(
         &self,
         session: &Session<'_>,
@@ -64,14 +120,10 @@ impl Submit {
         sort(&mut files);
         loop {
             let job = client.key_use(&key.to_string()).await?.filter(|it| it.submitted_input.is_some());
-            let (mut params, mut keep_input) = (planner.params, sample.keep_input && !sample.is_all_kept());
+            let (mut params, mut keep_input) = (planner.params, sample.keep_input);
             if let Some(job) = job {
                 let (id, status) = (job.id, client.status(job.id).await?);
-                let was_kept = status.dataset.is_some() && !sample.is_all_kept();
-                if keep_input && sample.is_in_study && (!was_kept || status.dataset_deleted) {
-                    key = Hash::of_value("assay sample to keep", &(key, id));
-                    continue;
-                }
+                let was_kept = status.dataset.is_some();
                 anyhow::ensure!(
                     was_kept || !keep_input,
                     "it was submitted before without --keep-input, as job {id}. To keep its reads, run `assay job delete {id}` and \
@@ -81,15 +133,7 @@ impl Submit {
                 keep_input |= was_kept && status.failure.is_none();
                 params = Params::from_json(&job.draft.program.params)?;
             }
-            let (name, stated) = (Some(sample.name.clone()), sample.stated.clone());
-            let identity = Identity {
-                key: key.to_string(),
-                name,
-                resume: RESUME.into(),
-                stated,
-                keep_input,
-                is_quiet: sample.is_small,
-            };
+            let identity = sample.identity(key.to_string(), keep_input);
             let (plan, no_sheet) = (TidewaterPlanner { params, ..planner }, SheetArgs::default());
             let refusal = match Box::pin(self.upload(session, plan, &no_sheet, &files, identity)).await {
                 Err(refusal) => refusal,
@@ -98,40 +142,26 @@ impl Submit {
             // The job's own files could be read without the encoding that is stated now.
             let has_other_reads =
                 refusal.is::<OtherInput>() || is_malformed(&refusal) && params != planner.params;
-            if let Some(OtherInput { job, .. }) =
-                refusal.downcast_ref().filter(|_| sample.has_contents && sample.is_in_study)
-            {
-                eprintln!(
-                    "warning: the files of {} have changed, and take the earlier ones' place.",
-                    sample.name
-                );
-                key = Hash::of_value("assay sample with other reads", &(key, job));
-            } else if has_other_reads && sample.has_contents && key == by_names {
+            if has_other_reads && sample.has_contents && key == by_names {
                 eprintln!(
                     "warning: a job called {} has other reads, so this is a second of that name.",
                     sample.name
                 );
                 key = by_paths;
             } else if (has_other_reads || is_conflict(&refusal))
-                && let Some(KeyUse { id, files: counted, .. }) = client.key_use(&key.to_string()).await?
+                && let Some(KeyUse { id, .. }) = client.key_use(&key.to_string()).await?
             {
-                // A key has no URL's size.
-                if !(sample.is_in_study
-                    && lanes::has_changed_url(session, &files, &counted.unwrap_or_default()).await?)
-                {
-                    return Err(key_in_use(client, id, refusal).await?);
-                }
-                key = Hash::of_value("assay sample with other reads", &(key, id));
+                return Err(key_in_use(client, id, refusal).await?);
             } else {
                 return Err(refusal);
             }
         }
     }
 
-    /// Whether a job was made of files with these names and sizes, so that [`Self::count_sample`] would only compare them.
-    pub(super) async fn has_key(&self, client: &Client, sample: &SampleRequest) -> anyhow::Result<bool> {
+    /// Whether one of the sample's keys has made a job.
+    pub(super) async fn has_job(&self, client: &Client, sample: &SampleRequest) -> anyhow::Result<bool> {
         for key in self.keys_of(sample)? {
-            if client.key_use(&key.to_string()).await?.is_some() {
+            if client.key_use(&key.to_string()).await?.is_some_and(|it| it.submitted_input.is_some()) {
                 return Ok(true);
             }
         }

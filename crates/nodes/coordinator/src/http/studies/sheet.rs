@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use assay_api::{Cause, NewSample, Problem, SampleJobFiles, SampleRow, Sheet, SheetOutcome, SheetRow, StudyId};
+use assay_api::{
+    Cause, NewSample, Problem, SampleJobFiles, SampleRow, Sheet, SheetOutcome, SheetRow, StudyId,
+};
 use assay_ledger::{
     AskedRow, CurrentRows, Ledger, Refusal, RowJob, RowRead, RowVerdict, SettledRow, Study, StudyAction,
 };
@@ -28,7 +30,8 @@ use crate::{
 };
 
 const OVERTAKEN: &str = "another command has changed or removed it meanwhile, or is about to. If this sheet still holds, submit it again";
-const JOB_GONE: &str = "its job was cancelled or has failed meanwhile, or has lost its result or its kept reads";
+const JOB_GONE: &str =
+    "its job was cancelled or has failed meanwhile, or has lost its result or its kept reads";
 /// What a sample's first record and its row take of the ledger besides their texts, and what each of its files does.
 const SAMPLE_BYTES: usize = 320;
 const FILE_BYTES: usize = 160;
@@ -48,7 +51,8 @@ pub async fn ask(
     let (id, _) = checked(&submitter, &text, &sheet)?;
     let ledger = submitter.ledger.clone();
     let (rows, overtaken) = in_turn(move || rows_to_ask(&ledger, id, sheet.rows)).await?;
-    carry_out(&shared, &submitter, id, (!rows.is_empty()).then_some(StudyAction::Ask(id, rows)), overtaken).await
+    carry_out(&shared, &submitter, id, (!rows.is_empty()).then_some(StudyAction::Ask(id, rows)), overtaken)
+        .await
 }
 
 /// Give a sheet's samples their jobs and fields. That makes one new version.
@@ -70,7 +74,9 @@ pub async fn settle(
 /// The study, and its parameters.
 fn checked(submitter: &Submitter, text: &str, sheet: &Sheet) -> Result<(StudyId, String), Problem> {
     if submitter.ledger.format() < 9 {
-        return Err(Cause::Conflict.because("this grid takes such a sheet only after `assay cluster activate`"));
+        return Err(
+            Cause::Conflict.because("this grid takes such a sheet only after `assay cluster activate`")
+        );
     }
     let (study, params) = (to_change(submitter, text)?, checked_params(&sheet.params)?);
     study.check_params(&params).map_err(|why| refused(Refusal::Study(why)))?;
@@ -106,23 +112,39 @@ fn read_of(row: &SheetRow) -> RowRead {
     RowRead { name: row.name.clone(), revision: row.revision, job: row.earlier_job, wish: row.wish }
 }
 
-fn rows_to_ask(ledger: &Ledger, id: StudyId, rows: Vec<SheetRow>) -> Result<(Vec<AskedRow>, Refused), Problem> {
+fn rows_to_ask(
+    ledger: &Ledger,
+    id: StudyId,
+    rows: Vec<SheetRow>,
+) -> Result<(Vec<AskedRow>, Refused), Problem> {
     let study = ledger.study(id).expect("it was found in this ledger");
     let now = ledger.current_rows(study);
-    let (rows, overtaken): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| now.is_unchanged(&read_of(row)));
-    let is_change =
-        |row: &&SheetRow| !row.unsent.is_empty() || now.record(&row.name).is_none_or(|it| *it.fields != row.fields);
+    let (rows, overtaken): (Vec<_>, Vec<_>) =
+        rows.into_iter().partition(|row| now.is_unchanged(&read_of(row)));
+    let is_change = |row: &&SheetRow| {
+        !row.unsent.is_empty() || now.record(&row.name).is_none_or(|it| *it.fields != row.fields)
+    };
     let bytes = |row: &SheetRow| {
         let fields = row.fields.iter().map(|(column, field)| column.len() + field.len() + 16);
         let files = row.unsent.iter().map(|file| FILE_BYTES + file.name.len());
         (SAMPLE_BYTES + 2 * row.name.len() + fields.chain(files).sum::<usize>()) as u64
     };
-    ledger.check_study_room(study, rows.iter().filter(is_change).map(bytes).sum()).map_err(|why| refused(why.into()))?;
+    ledger
+        .check_study_room(study, rows.iter().filter(is_change).map(bytes).sum())
+        .map_err(|why| refused(why.into()))?;
     let asked = |row: SheetRow| AskedRow { read: read_of(&row), unsent: row.unsent, replaces: row.replaces };
-    Ok((rows.into_iter().map(asked).collect(), overtaken.into_iter().map(|row| (row.name, OVERTAKEN.into())).collect()))
+    Ok((
+        rows.into_iter().map(asked).collect(),
+        overtaken.into_iter().map(|row| (row.name, OVERTAKEN.into())).collect(),
+    ))
 }
 
-fn rows_to_settle(ledger: &Ledger, id: StudyId, params: &str, sheet: Sheet) -> Result<(Vec<SettledRow>, Refused), Problem> {
+fn rows_to_settle(
+    ledger: &Ledger,
+    id: StudyId,
+    params: &str,
+    sheet: Sheet,
+) -> Result<(Vec<SettledRow>, Refused), Problem> {
     let study = ledger.study(id).expect("it was found in this ledger");
     let now = ledger.current_rows(study);
     let (mut rows, mut refusals) = (Vec::new(), Refused::new());
@@ -170,28 +192,24 @@ fn settled(row: SheetRow) -> Result<SettledRow, Problem> {
     Ok(SettledRow { read, fields, outcome })
 }
 
-/// A job becomes a sample's only if it has read as many files as were asked for. The empty files of a dataset may be missing from
-/// its list, since a job that adds no read to a dataset keeps no new one.
+/// A job becomes a sample's only if it has read as many files as were asked for.
 fn fill_in_contents(ledger: &Ledger, new: &mut RowJob) -> Result<(), String> {
-    let job = ledger.job(new.job).expect("it has been checked");
-    let mut read = job.inputs.iter().peekable();
-    let mut missing = new.files.len().saturating_sub(job.inputs.len());
-    for file in &mut new.files {
-        let is_empty = file.contents.fingerprint.is_none() && file.contents.sha256.is_some();
-        if missing > 0 && is_empty && read.peek().is_none_or(|it| FileContents::of(it) != file.contents) {
-            missing -= 1;
-        } else if let Some(read) = read.next() {
-            file.contents = FileContents::of(read);
-        }
+    let read = &ledger.job(new.job).expect("it has been checked").inputs;
+    if read.len() != new.files.len() {
+        return Err(format!("job {} has read {} files, and not {}", new.job, read.len(), new.files.len()));
     }
-    (missing == 0 && read.next().is_none()).then_some(()).ok_or_else(|| {
-        format!("job {} has read {} files, and not {}", job.id, job.inputs.len(), new.files.len())
-    })
+    new.files.iter_mut().zip(read.iter()).for_each(|(file, read)| file.contents = FileContents::of(read));
+    Ok(())
 }
 
 /// The places of the rows that bring reads which another sample would have too, each with the reason. What a sample has already was
 /// judged when it came.
-fn repeats(ledger: &Ledger, study: &Study, now: &CurrentRows, rows: &[SettledRow]) -> BTreeMap<usize, String> {
+fn repeats(
+    ledger: &Ledger,
+    study: &Study,
+    now: &CurrentRows,
+    rows: &[SettledRow],
+) -> BTreeMap<usize, String> {
     let files_of = |job: Option<_>| job.and_then(|job| ledger.files_read_by(job)).unwrap_or_default();
     let mut staying: BTreeMap<&str, Vec<&InputSummary>> =
         study.samples_in(study.version).map(|(name, record)| (name, files_of(record.job))).collect();
@@ -215,7 +233,9 @@ fn repeats(ledger: &Ledger, study: &Study, now: &CurrentRows, rows: &[SettledRow
         files.iter().for_each(|&file| _ = seen.add(group(name), file));
     }
     for (at, name, added) in coming {
-        if let Some((file, (other, first))) = added.into_iter().find_map(|it| Some((it, seen.add(group(name), it)?))) {
+        if let Some((file, (other, first))) =
+            added.into_iter().find_map(|it| Some((it, seen.add(group(name), it)?)))
+        {
             let why = format!(
                 "{} has reads of sample {}'s {}, so one file is given more than once. To move a file to another sample, list all files \
                  of both, and give --replace. If it should count each time, give --allow-repeats",
@@ -244,8 +264,12 @@ pub(super) fn rows(ledger: &Ledger, study: &Study) -> BTreeMap<String, SampleRow
     let row = |name: &str| {
         let row = now.row(name).cloned().unwrap_or_default();
         let jobs = now.files(name).into_iter().map(job_files).collect();
-        (name.to_owned(), SampleRow { revision: row.revision, unsent: row.unsent, is_replacing: row.is_replacing, jobs })
+        (
+            name.to_owned(),
+            SampleRow { revision: row.revision, unsent: row.unsent, is_replacing: row.is_replacing, jobs },
+        )
     };
-    let unnamed = study.samples_in(study.version).map(|(name, _)| name).filter(|name| now.row(name).is_none());
+    let unnamed =
+        study.samples_in(study.version).map(|(name, _)| name).filter(|name| now.row(name).is_none());
     now.rows().map(|(name, _)| name).chain(unnamed).map(row).collect()
 }

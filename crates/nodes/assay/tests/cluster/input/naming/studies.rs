@@ -1,5 +1,8 @@
 //! Sheets that make a study, or add to one.
 
+mod changes;
+mod lanes;
+
 use serde_json::Value;
 
 use super::*;
@@ -89,7 +92,7 @@ fn a_further_lane_makes_a_new_version_and_drops_no_read() {
         || serde_json::from_value::<Option<Hash>>(scene.json("job status march-ann")["root"].take()).unwrap();
     scene.job("--name march-ann b.fq");
     scene.added("ann,a.fq,x", "");
-    assert!(scene.add("ann,b.fq,x", "").0.contains("a further lane needs a.fq too"));
+    assert!(scene.add("ann,b.fq,x", "").0.contains("the sheet needs a.fq too"));
     assert_eq!(scene.study("march"), (1, vec![a]));
     scene.added("ann,a.fq,x ann,b.fq,x", "");
     assert_eq!((scene.study("march"), by_name()), ((2, vec![ab]), ab));
@@ -97,8 +100,7 @@ fn a_further_lane_makes_a_new_version_and_drops_no_read() {
 
     scene.added("ann,a.fq,x ann,b.fq,x", "--keep-input");
     scene.run("rm a.fq; mkdir later; cp c.fq later/b.fq");
-    assert!(scene.add("ann,later/b.fq,x", "").0.contains("If it is a further lane, list both"));
-    for rows in ["ann,c.fq,x", "ann,a.fq,x ann,b.fq,x ann,c.fq,x"] {
+    for rows in ["ann,later/b.fq,x", "ann,c.fq,x", "ann,a.fq,x ann,b.fq,x ann,c.fq,x"] {
         scene.added(rows, "");
         assert_eq!((scene.study("march"), by_name()), ((4, vec![abc]), abc));
     }
@@ -151,16 +153,16 @@ fn no_earlier_version_stands_in_for_a_sample_that_is_gone() {
     let dataset = scene.json("job status march-ann")["dataset"].take();
     scene.run(&format!("assay job delete march-ann; assay dataset delete {}", dataset.as_str().unwrap()));
     let (said, has_succeeded) = scene.add("ann,c.fq,x bo,a.fq,x", "");
-    assert!(!has_succeeded && said.contains("List all its files, and give --replace"), "{said}");
+    assert!(!has_succeeded && said.contains("the sheet needs b.fq too"), "{said}");
     assert_eq!(scene.study("march").1, [None, scene.counts(["a.fq"])[0]]);
     // The refusal is now its reason for lacking, which must not make it a new sample.
-    assert!(scene.add("ann,c.fq,x", "").0.contains("List all its files, and give --replace"));
-    scene.added("ann,b.fq,x ann,c.fq,x", "--replace");
+    assert!(scene.add("ann,c.fq,x", "").0.contains("the sheet needs b.fq too"));
+    scene.added("ann,b.fq,x ann,c.fq,x", "");
     assert_eq!(scene.study("march").1, scene.counts(["b.fq c.fq", "a.fq"]));
 }
 
 #[test]
-fn a_checksum_that_is_added_to_a_sheet_is_compared_or_else_said_not_to_be() {
+fn a_checksum_that_is_added_to_a_sheet_is_compared_or_else_the_sheet_fails() {
     let scene = Scene::new(1);
     let submit = |file: &str, checksum: &str, flags: &str| {
         scene.write("sums.csv", &format!("sample,file,md5\n{},{file},{checksum}\n", file.len()));
@@ -177,11 +179,22 @@ fn a_checksum_that_is_added_to_a_sheet_is_compared_or_else_said_not_to_be() {
         let said = submit("a.fq", &right, flags);
         assert!(!said.contains("not compared") && !said.contains("refused"), "{flags}: {said}");
         let said = submit("s3://lab/b.fq", &wrong, flags);
-        assert!(said.contains("s3://lab/b.fq was not compared"), "{flags}: {said}");
+        assert!(flags.is_empty() || said.contains("but the sheet says"), "{flags}: {said}");
+        assert!(
+            said.contains("refused") || said.contains("not compared") && flags.is_empty(),
+            "{flags}: {said}"
+        );
     }
-    scene.run("rm a.fq");
-    assert!(submit("a.fq", &wrong, "--name march").contains("a.fq was not compared"));
-    assert_eq!(scene.job_count(), 6);
+    assert!(
+        !submit("s3://lab/b.fq", &scene.run("md5sum b.fq | cut -d' ' -f1"), "--name march")
+            .contains("refused")
+    );
+    assert!(!submit("./c.fq", "", "--name march").contains("refused"));
+    let of_c = scene.run("md5sum c.fq | cut -d' ' -f1; rm a.fq c.fq");
+    assert!(submit("a.fq", &wrong, "--name march").contains("but the sheet says"));
+    assert!(!submit("a.fq", &right, "--name march").contains("refused"));
+    assert!(submit("./c.fq", &of_c, "--name march").contains("cannot be compared"));
+    assert_eq!(scene.job_count(), 7);
 }
 
 #[test]
@@ -189,11 +202,12 @@ fn a_lane_is_not_taken_for_its_namesake_or_dropped_by_a_recount() {
     let scene = Scene::new(1);
     scene.run("mkdir one two; cp a.fq one/r.fq; cp b.fq two/r.fq");
     scene.added("ann,one/r.fq,x", "--keep-input --no-checksums");
-    assert!(scene.add("ann,two/r.fq,x", "").0.contains("If it is a further lane, list both"));
-    assert!(scene.add("ann,typo/r.fq,x", "").0.contains("it is taken for one/r.fq"));
+    assert!(scene.add("ann,typo/r.fq,x", "").0.contains("cannot read typo/r.fq"));
     scene.run("assay job submit --wait --name copy --min-count 1 --samples study:march");
-    scene.added("ann,two/r.fq,x ann,one/r.fq,x", "");
-    assert_eq!(scene.study("march"), (2, scene.counts(["a.fq b.fq"])));
+    for rows in ["ann,two/r.fq,x", "ann,two/r.fq,x ann,one/r.fq,x"] {
+        scene.added(rows, "");
+        assert_eq!(scene.study("march"), (2, scene.counts(["a.fq b.fq"])));
+    }
     let recount = "assay job submit --name march --min-count 1 --samples study:copy";
     assert!(scene.refusal(recount).contains("it has two/r.fq"));
 }
@@ -213,23 +227,23 @@ fn a_url_that_has_changed_is_noticed_and_a_field_can_be_taken_back() {
     assert_eq!((site(), scene.study("march").0), (Value::Null, 2));
     scene.run("cat c.fq >> b.fq");
     assert!(scene.add(rows, "").0.contains("b.fq has changed"));
+    scene.added(rows, "--replace");
     assert_eq!(scene.study("march"), (3, scene.counts(["a.fq.gz b.fq"])));
     assert!(scene.refusal("assay job submit --name march@1 --samples sheet.csv").contains("end in @"));
 }
 
 #[test]
-fn a_url_that_has_changed_takes_the_place_of_a_samples_only_file() {
+fn a_url_that_has_changed_takes_the_place_of_a_samples_only_file_when_told_to() {
     let scene = Scene::new(1);
     scene.added("ann,s3://lab/a.fq,x", "");
     for (version, more) in [(2, "b.fq"), (3, "c.fq")] {
         scene.run(&format!("cat {more} >> a.fq"));
-        for is_news in [true, false] {
-            let (said, has_succeeded) = scene.add("ann,s3://lab/a.fq,x", "");
-            assert!(has_succeeded && said.contains("a.fq has changed") == is_news, "{said}");
+        assert!(scene.add("ann,s3://lab/a.fq,x", "").0.contains("a.fq has changed"));
+        for flags in ["--replace", "--replace", "--mappers 2"] {
+            scene.added("ann,s3://lab/a.fq,x", flags);
             assert_eq!(scene.study("march"), (version, scene.counts(["a.fq"])));
         }
     }
-    assert!(scene.add("ann,s3://lab/a.fq,x", "--mappers 2").0.contains("has other options"));
 }
 
 #[test]
