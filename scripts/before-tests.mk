@@ -7,8 +7,8 @@ target := $(or $(CARGO_TARGET_DIR),target)
 # Cargo locks its folder, so the lints have another. There, macros and build scripts run once, and are not worth optimising.
 lint = CARGO_TARGET_DIR=$(target)/lints cargo $(1) --quiet --locked --config 'profile.dev.package."*".opt-level=0'
 
-all: formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk assemble
-.PHONY: all formatting tools tests previous-release garage clippy rustdoc nextest python minimap2 seqtk assemble
+all: formatting tools tests previous-release last-release garage clippy rustdoc nextest python minimap2 seqtk assemble
+.PHONY: all formatting tools tests previous-release last-release garage clippy rustdoc nextest python minimap2 seqtk assemble
 
 formatting:
 	cargo fmt --all --check
@@ -19,9 +19,12 @@ tools:
 tests:
 	+cargo test --quiet --locked --workspace --no-run
 
-# For the test of a grid in which two releases are mixed.
+# For the tests of a grid in which two releases are mixed.
 previous-release:
 	+[ -n "$$ASSAY_OLD" ] || scripts/previous-release >/dev/null
+
+last-release:
+	+[ -n "$$ASSAY_LAST" ] || scripts/previous-release 0.9.0 >/dev/null
 
 # An S3 server.
 garage:

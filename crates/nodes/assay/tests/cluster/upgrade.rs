@@ -1,9 +1,8 @@
-//! The previous release and this one in one grid. `ASSAY_OLD` names the former, as `scripts/previous-release` builds it.
+//! An earlier release and this one in one grid. `scripts/previous-release` builds the former.
 
 use std::{
     io::Read,
     process::{Child, Command, Stdio},
-    sync::LazyLock,
     thread,
     time::Duration,
 };
@@ -16,13 +15,39 @@ use super::*;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const WIDTHS: &str = "--mappers 12 --reducers 6 --graph-tasks 6";
 
-static OLD: LazyLock<Assay> = LazyLock::new(|| {
-    Assay::at(std::env::var("ASSAY_OLD").expect("run ./test, or set ASSAY_OLD=$(scripts/previous-release)"))
-});
+/// An earlier release that mixes with this one.
+#[derive(Clone, Copy)]
+struct Earlier {
+    release: &'static str,
+    format: u32,
+    /// The variable that names its program.
+    variable: &'static str,
+}
+
+const OLDEST: Earlier =
+    Earlier { release: OLDEST_SUPPORTED_RELEASE, format: OLDEST_WRITTEN_FORMAT, variable: "ASSAY_OLD" };
+const LAST: Earlier = Earlier { release: "0.9.0", format: 8, variable: "ASSAY_LAST" };
+
+impl Earlier {
+    fn program(self) -> Assay {
+        let Self { release, variable, .. } = self;
+        let missing = |_| panic!("run ./test, or set {variable}=$(scripts/previous-release {release})");
+        Assay::at(std::env::var(variable).unwrap_or_else(missing))
+    }
+}
 
 #[test]
 fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
-    let mut grid = Upgrade::new("--workers 4 --audit-rate 0.5 --link 8/4", "2M");
+    upgrade_host_by_host(LAST);
+}
+
+#[test]
+fn a_grid_of_the_release_before_the_last_is_upgraded_host_by_host_too() {
+    upgrade_host_by_host(OLDEST);
+}
+
+fn upgrade_host_by_host(earlier: Earlier) {
+    let mut grid = Upgrade::of(earlier, "--workers 4 --audit-rate 0.5 --link 8/4", "2M");
     let first = grid.reads.submit(&grid.cluster, &format!("--key first {WIDTHS}"));
     grid.reads.expect_result(&grid.cluster, first);
     let first_result = fetch(&grid.cluster, first);
@@ -34,20 +59,20 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     grid.during_a_job(|grid| grid.install_on_host(0, &assay()));
     let status = grid.cluster.command(["cluster", "status"]).succeed().unwrap();
     assert_eq!(
-        [RELEASE, OLDEST_SUPPORTED_RELEASE].map(|release| status.matches(&format!(" {release} ")).count()),
+        [RELEASE, earlier.release].map(|release| status.matches(&format!(" {release} ")).count()),
         [2, 4]
     );
     assert!(
         grid.activate()
             .unwrap_err()
             .to_string()
-            .contains(&format!("notary-2 runs assay {OLDEST_SUPPORTED_RELEASE}"))
+            .contains(&format!("notary-2 runs assay {}", earlier.release))
     );
 
     // Each release follows the other, and reads the other's snapshot.
     grid.elect(|leader| leader == "coordinator-0");
     grid.replace_disk_of("coordinator-1");
-    grid.during_a_job(|grid| grid.install_on_host(0, &OLD));
+    grid.during_a_job(|grid| grid.install_on_host(0, &earlier.program()));
     grid.install_on_host(0, &assay());
     grid.elect(|leader| leader != "coordinator-0");
     grid.replace_disk_of("coordinator-0");
@@ -57,7 +82,7 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     grid.cluster.await_workers(5).unwrap();
     assert_eq!(grid.during_a_job(|grid| grid.install_on_host(1, &assay())).convicted.len(), 1);
     grid.during_a_job(|grid| grid.install_on_host(2, &assay()));
-    assert!(grid.is_active(OLDEST_WRITTEN_FORMAT), "nothing is migrated until the operator says so");
+    assert!(grid.is_active(earlier.format), "nothing is migrated until the operator says so");
     grid.during_a_job(|grid| drop(grid.activate().unwrap()));
     grid.await_migration();
 
@@ -197,20 +222,25 @@ fn a_disk_from_before_the_first_supported_release_is_refused_and_left_alone() {
 struct Upgrade {
     cluster: Cluster,
     reads: Reads,
+    earlier: Earlier,
 }
 
 impl Upgrade {
-    /// All its nodes and its client are of the previous release.
     fn new(flags: &str, bases: &str) -> Self {
-        let mut cluster = Cluster::start(&OLD, &flags.parse().unwrap()).unwrap();
-        let [ours, theirs] = [FORMATS.newest, OLDEST_WRITTEN_FORMAT].map(|it| format!("first_format = {it}"));
+        Self::of(OLDEST, flags, bases)
+    }
+
+    /// All its nodes and its client are of that release.
+    fn of(earlier: Earlier, flags: &str, bases: &str) -> Self {
+        let mut cluster = Cluster::start(&earlier.program(), &flags.parse().unwrap()).unwrap();
+        let [ours, theirs] = [FORMATS.newest, earlier.format].map(|it| format!("first_format = {it}"));
         for name in [Role::Coordinator, Role::Notary].map(|role| cluster.names(role)).concat() {
             let config = cluster.dir().join(format!("config/{name}.toml"));
             fs::write(&config, fs::read_to_string(&config).unwrap().replace(&ours, &theirs)).unwrap();
             cluster.restart(&name).unwrap();
         }
         cluster.await_trusted().unwrap();
-        Self { cluster, reads: Reads::new(bases, 1) }
+        Self { cluster, reads: Reads::new(bases, 1), earlier }
     }
 
     /// Takes a step while a job of the old client is under way. The job must be right, and nobody honest convicted.
@@ -289,7 +319,7 @@ impl Upgrade {
     /// The old release stops with a reason, on the migrated disk and on an empty one. This one then takes over again.
     #[track_caller]
     fn expect_no_way_back(&mut self, name: &str, why_on_an_empty_disk: &str) {
-        self.cluster.install(name, &OLD).unwrap();
+        self.cluster.install(name, &self.earlier.program()).unwrap();
         expect_refusal(&mut self.cluster, name, "install the later release again");
         self.cluster.destroy(name).unwrap();
         expect_refusal(&mut self.cluster, name, why_on_an_empty_disk);
