@@ -109,7 +109,7 @@ pub struct Activation {
 /// Whether the store, or one notary's share of it, holds what it should.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoreHealth {
-    /// True only if it is known that every object that is not lost has all its copies. A disk may be taken away
+    /// True only if it is known that every object has all its copies, so never while any is lost. A disk may be taken away
     /// only while this holds of the whole store.
     pub all_copies: bool,
     /// How many copies are known to be missing, and can still be restored from another.
@@ -138,7 +138,13 @@ impl StoreHealth {
             format: sum.format.min(share.format),
             unread_disks: sum.unread_disks + share.unread_disks,
         };
-        shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default()
+        // A notary of release 0.9.0 leaves lost objects out.
+        shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default().unless_lost()
+    }
+
+    /// The same, without [`all_copies`](Self::all_copies) if anything is lost.
+    pub fn unless_lost(self) -> Self {
+        Self { all_copies: self.all_copies && self.lost_jobs == 0, ..self }
     }
 }
 

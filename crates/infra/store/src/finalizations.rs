@@ -71,6 +71,10 @@ impl Volume {
         Ok(())
     }
 
+    pub async fn has_finalization(&self, record: Finalization) -> Result<bool, Error> {
+        Ok(self.finalization_names(record.job).await?.contains(&path(&record)))
+    }
+
     /// The job's records, without those that are damaged. They are written again while the ledger knows the result.
     async fn finalizations(&self, job: JobId) -> Result<Vec<Finalization>, Error> {
         let mut records = Vec::new();

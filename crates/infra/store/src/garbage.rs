@@ -3,7 +3,8 @@
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
 //! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized,
 //! and any input that was kept with it, goes only when its job is deleted: see [`crate::finalizations`].
-//! It can also be ahead of the disks, after a restore from copies of different hours. So no input goes until its result has been seen.
+//! It can also be ahead of the disks, after a restore from copies of different hours. So no input goes until its result has been seen,
+//! unless it was kept as a dataset, and that has been deleted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -84,7 +85,11 @@ impl Store {
         let has_ended = |job: &JobId| listed.get(job).is_some_and(|needed| needed.is_kept());
         let has_one_ended = self.health().lost_while_running.iter().any(has_ended);
         let wanted: Vec<_> = lost.iter().filter_map(|job| Some((*job, *listed.get(job)?))).collect();
-        if has_one_ended || wanted.len() < lost.len() || self.has_any_come_back(wanted, ledger).await {
+        if has_one_ended
+            || self.has_twin_to_mend_from(&listed)
+            || wanted.len() < lost.len()
+            || self.has_any_come_back(wanted, ledger).await
+        {
             self.volume.repair_trigger.look_again();
         }
         // A dead coordinator makes this question slow, so it is put once for each list at most.
@@ -235,16 +240,24 @@ impl Store {
         input: &BTreeSet<Key>,
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
-        let kept = self.result_files(job, listing).await?;
         let Fate::Finalized(record) = ledger.fate(job).await? else { return Ok(()) };
         if record.listing != listing {
             return Err(Error::Unavailable(format!("the result of job {job} has just changed")));
         }
         let parts = self.volume.names(job, Kind::Input).await?;
-        if parts.iter().any(|part| !input.contains(&Kind::Input.key(job, part.hash))) {
+        let has_spare_input = parts.iter().any(|part| !input.contains(&Kind::Input.key(job, part.hash)));
+        let has_older = self.volume.has_other_finalization(record).await?;
+        // Beside a record that we stored earlier, that is a dataset which has since been deleted. It goes even if the result is lost.
+        let is_deleted_dataset =
+            has_spare_input && !has_older && self.volume.has_finalization(record).await?;
+        if is_deleted_dataset {
+            self.volume.prune(job, |key| key.kind != Kind::Input || input.contains(&key)).await?;
+            self.volume.forget_collection(job);
+        }
+        let kept = self.result_files(job, listing).await?;
+        if has_spare_input && !is_deleted_dataset {
             self.check_has_copies(job, &kept).await?;
         }
-        let has_older = self.volume.has_other_finalization(record).await?;
         let keep =
             |key: Key| kept.contains_key(&key) || input.contains(&key) || has_older && is_irreplaceable(key);
         match self.volume.put_finalization(record).await {

@@ -121,12 +121,10 @@ impl Store {
         survey
     }
 
-    async fn restore(
-        &self,
-        Survey { missing, failure, unlisted, .. }: Survey,
-        ledger: &dyn LedgerQueries,
-    ) -> Result<(), Error> {
+    async fn restore(&self, survey: Survey, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let began = Instant::now();
+        self.mend_from_twins(&survey).await;
+        let Survey { missing, failure, unlisted, .. } = survey;
         let copied = self.copy_here(missing, ledger).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
         repair_state.is_full = copied == Err(Error::Full);

@@ -7,23 +7,19 @@
 
 use std::{
     cmp::Reverse,
-    fs::{self, File},
-    io::{self, Seek, Write},
+    io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
-    time::Duration,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use assay_commitment::NodeId;
 use assay_protocol::{Incarnation, placement::INPUT_COPIES_MIN};
-use tokio::{
-    task::spawn_blocking,
-    time::{Instant, sleep},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     Store,
-    params::{DISK_PROBE_EVERY, HUNG, HUNG_ALONE, QUICK_SYNC, SELF_CHECK_EVERY},
+    disk_probe::{Disks, FileId},
+    params::{HUNG, HUNG_ALONE, QUICK_SYNC, SELF_CHECK_EVERY},
     peer::PeerStore,
 };
 
@@ -66,93 +62,34 @@ pub enum Withdrawal {
     Slow,
 }
 
-/// What the probes of our own disk have shown.
-#[derive(Default)]
-pub(crate) struct DiskProbe(Mutex<Probes>);
-
-#[derive(Default)]
-struct Probes {
-    running_since: Option<Instant>,
-    last_took: Duration,
-    last_failure: Option<String>,
-}
-
-impl DiskProbe {
-    /// How long the probe under way has taken so far, or the last one did if that was longer.
-    pub fn delay(&self) -> Duration {
-        let last_took = self.0.lock().unwrap().last_took;
-        self.waited().max(last_took)
-    }
-
-    fn waited(&self) -> Duration {
-        self.0.lock().unwrap().running_since.map_or(Duration::ZERO, |since| since.elapsed())
-    }
-
-    /// Overwrites one block and syncs it, again and again. The file stays open, so a shortage of descriptors is not
-    /// taken for a bad disk.
-    async fn keep_probing(&self, mut file: File) {
-        loop {
-            let began = Instant::now();
-            self.0.lock().unwrap().running_since = Some(began);
-            let probe = move || (write_and_sync(&mut file), file);
-            let Ok((outcome, returned)) = spawn_blocking(probe).await else { return };
-            file = returned;
-            // A full disk answers at once, and says so to whoever saves.
-            let failure = outcome.err().filter(|error| !crate::error::is_full(error));
-            let last_failure = failure.map(|error| error.to_string());
-            *self.0.lock().unwrap() =
-                Probes { running_since: None, last_took: began.elapsed(), last_failure };
-            sleep(DISK_PROBE_EVERY).await;
-        }
-    }
-}
-
-fn write_and_sync(file: &mut File) -> io::Result<()> {
-    file.rewind()?;
-    file.write_all(b"This file shows that the disk takes writes.\n")?;
-    file.sync_data()
-}
-
-#[derive(Clone, Copy, PartialEq)]
-struct FileId {
-    device: u64,
-    inode: u64,
-}
-
 fn identities(paths: [Option<PathBuf>; 3]) -> [Option<FileId>; 3] {
-    paths.map(|path| identity(&path?))
-}
-
-#[cfg(unix)]
-fn identity(path: &Path) -> Option<FileId> {
-    use std::os::unix::fs::MetadataExt;
-    fs::metadata(path).ok().map(|file| FileId { device: file.dev(), inode: file.ino() })
-}
-
-#[cfg(not(unix))]
-fn identity(path: &Path) -> Option<FileId> {
-    fs::metadata(path).ok().map(|_| FileId { device: 0, inode: 0 })
+    paths.map(|path| FileId::of(&path?).ok())
 }
 
 impl Store {
     /// The file in a notary's folder that it rewrites twice a second for as long as it runs.
     const PROBE_FILE: &str = "probe";
 
-    /// Probes the disk that holds the notary's folder `dir`, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
-    /// the future is polled. It ends if another disk takes that one's place, and the notary must then start afresh.
+    /// Probes the disks that hold the notary's folder `dir` and its store, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
+    /// the future is polled. It ends if another disk takes the first one's place, and the notary must then start afresh.
     pub fn run_self_checks(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
         let probe = dir.join(Self::PROBE_FILE);
-        let file = File::options().write(true).create(true).truncate(false).open(&probe)?;
-        let paths = [Some(dir.to_owned()), Some(probe), self.volume.dir().map(Path::to_owned)];
+        let disks = Disks::open(dir, &probe, self.dir())?;
+        let paths = [Some(dir.to_owned()), Some(probe), self.dir().map(Path::to_owned)];
         let (dir, at_start) = (dir.to_owned(), identities(paths.clone()));
         Ok(async move {
             tokio::select! {
-                _ = async { tokio::join!(self.disk.keep_probing(file), self.keep_checking()) } => {}
+                _ = async { tokio::join!(self.disk.keep_probing(disks), self.keep_checking()) } => {}
                 () = self.until_disk_is_replaced(paths, at_start) => {
                     tracing::error!(?dir, "another disk or folder has taken the place of the notary's own");
                 }
             }
         })
+    }
+
+    /// The folder of this notary's copies, unless they are in a bucket.
+    pub fn dir(&self) -> Option<&Path> {
+        self.volume.dir()
     }
 
     /// A mount hides the files that are open, the lock and the probe among them, and nothing that was learned of the old
@@ -310,7 +247,7 @@ impl Store {
     }
 
     fn disk_fault(&self) -> Option<String> {
-        if let Some(failure) = &self.disk.0.lock().unwrap().last_failure {
+        if let Some(failure) = self.disk.last_failure() {
             return Some(format!("fails: {failure}"));
         }
         // Withdrawing helps only if others can do better. When every disk is slow, all should carry on slowly.
@@ -343,6 +280,8 @@ fn is_outnumbered(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

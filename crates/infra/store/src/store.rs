@@ -30,6 +30,7 @@ use tokio::{
 use crate::{
     Bucket, Error, Excerpt, Key, Kind, LedgerQueries, Object, OwnFile, Withdrawal,
     bucket_probe::BucketProbe,
+    disk_probe::DiskProbe,
     health::RepairState,
     incoming::Takers,
     multipart::UploadNotes,
@@ -38,7 +39,6 @@ use crate::{
     peer::{OWN_SITE, PeerStore},
     placement::Location,
     quorum::{Hedges, QuorumRequest},
-    self_check::DiskProbe,
     sites::Crossings,
     surplus::SHED_KINDS,
     trailing::TrailingCopies,

@@ -43,6 +43,8 @@ pub(crate) struct Survey {
     pub lost: BTreeMap<JobId, u64>,
     /// How many of those objects are input, for each job that has lost any.
     pub lost_input: BTreeMap<JobId, u64>,
+    /// The results' files that this notary should hold, and that seemed lost at some point of the survey.
+    pub gone: BTreeMap<JobId, BTreeSet<Key>>,
     /// Those of the jobs that were running.
     pub lost_while_running: BTreeSet<JobId>,
     /// A silent notary may hold objects of an unfinished job that nobody else knows of.
@@ -219,7 +221,8 @@ impl Store {
                 }
                 Ok(Required::AllHere { of }) => note_whole(check, of),
                 // Every notary has answered, and none has a good copy of the listing. The files are no use without it.
-                Err(Error::Missing(_) | Error::Corrupt(_)) => {
+                Err(Error::Missing(key) | Error::Corrupt(key)) => {
+                    self.note_gone(survey, key);
                     lost.push((job, needed, [(Kind::Result, 1)].into()))
                 }
                 Err(error) => survey.fail(error),
@@ -285,6 +288,7 @@ impl Store {
                 let is_owed = (1..self.quorum()).contains(&copies) && self.stands_in(key, &passed_over);
                 if copies == 0 && has_heard_all {
                     *lost_objects.entry(key.kind).or_default() += 1;
+                    self.note_gone(survey, key);
                 } else if is_owed || self.should_hold(key) {
                     survey.missing.insert(key, bytes);
                 }
@@ -296,6 +300,12 @@ impl Store {
             }
         }
         lost
+    }
+
+    fn note_gone(&self, survey: &mut Survey, key: Key) {
+        if key.kind == Kind::Result && self.should_hold(key) {
+            survey.gone.entry(key.job).or_default().insert(key);
+        }
     }
 
     /// Copies what the ledger names and we lack, so that a notary which is slow to list its files holds up no repair. Whatever

@@ -40,14 +40,19 @@ impl Notary {
             None => (!share.is_caught_up()).then(|| catching_up(&share)),
         };
         let store = StoreHealth {
-            all_copies: share.is_complete() && withdrawal.is_none(),
+            all_copies: share.is_complete() && not_ready.is_none(),
             missing_objects: share.missing_objects,
             missing_bytes: share.missing_bytes,
             lost_jobs: share.lost.len() as u64,
             format: self.store.format(),
             unread_disks: share.is_unread.into(),
         };
-        Health { not_ready, store, revision: self.revision, revision_id: self.revision_id }
+        Health {
+            not_ready,
+            store: store.unless_lost(),
+            revision: self.revision,
+            revision_id: self.revision_id,
+        }
     }
 
     /// The alerts for what has no copy left.

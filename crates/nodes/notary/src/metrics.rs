@@ -77,7 +77,7 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
         }
-        for (name, help, value) in assay_api::disk::gauges(dir) {
+        for (name, help, value) in assay_api::disk::gauges([dir].into_iter().chain(store.dir())) {
             registry.register(name, help, ConstGauge::new(value));
         }
         let mut text = String::new();

@@ -338,17 +338,15 @@ fn store_health(
         );
     }
     if all_copies {
-        lines += if lost_jobs > 0 {
-            "Every other object has all its copies.\n"
-        } else {
-            "Every object has all its copies.\n"
-        };
+        lines += "Every object has all its copies.\n";
     } else if missing_objects > 0 {
         let (objects, bytes) = (count(missing_objects, "object"), HumanBytes(missing_bytes));
         lines += &format!("Copies of {objects} ({bytes}) are missing. Take no disk away.\n");
     } else if unread_disks > 0 {
         let disks = count(unread_disks, "disk");
         lines += &format!("The copies on {disks} are still being read back. Take no disk away.\n");
+    } else if lost_jobs > 0 {
+        lines += "Take no disk away until those files are restored, or their jobs deleted.\n";
     } else {
         lines += "Not every notary has confirmed its copies. Take no disk away.\n";
     }

@@ -71,7 +71,7 @@ fn render(shared: &Shared, ledger_bytes: u64) -> String {
     let mut registry = Registry::with_prefix("assay");
     shared.metrics.register(&mut registry);
     let figures = node_figures(shared).into_iter().chain(ledger_figures(shared, ledger_bytes));
-    for (name, help, value) in figures.chain(assay_api::disk::gauges(&shared.config.dir)) {
+    for (name, help, value) in figures.chain(assay_api::disk::gauges([&*shared.config.dir])) {
         registry.register(name, help, ConstGauge::new(value));
     }
     let mut text = String::new();
