@@ -4,13 +4,18 @@
 //! [ticks](crate::Command::Tick). Whatever happens between two ticks counts from the later one. So an age is never more
 //! than the time that has really passed. It is less by the time for which the grid had no leader, and by up to one
 //! [period](Ledger::tick_period) for each election.
+//!
+//! From format 9, whatever an order leaves unprotected begins to age afresh, so that nothing is deleted as a side effect.
 
 use std::time::Duration;
 
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, Retention, dataset::DatasetId};
+use crate::{
+    Change, Ending, Job, Ledger, Outcome, Refusal, Retention,
+    dataset::{Dataset, DatasetId},
+};
 
 /// How long an upload is kept after its last activity.
 pub const UPLOAD_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -138,6 +143,21 @@ impl Ledger {
         self.retention = seconds.map(|seconds| Retention { seconds, clock: 0 });
         self.cold_starts.format_3_pause.is_on = false;
         Outcome::Done
+    }
+
+    /// Gives a whole period to datasets that a publication, an upload or another dataset has just ceased to keep.
+    pub(crate) fn restart_ages(&mut self, unprotected: impl IntoIterator<Item = DatasetId>) {
+        for id in unprotected {
+            if self.format() >= 9 && self.datasets.get(id).is_some_and(Dataset::has_age) {
+                self.datasets.touch(id);
+            }
+        }
+    }
+
+    /// Whether the next ticks would delete this job's result if it were not published. Only a format before 9 does that.
+    pub fn would_expire_at_once(&self, id: JobId) -> bool {
+        let age = self.age_of(DatasetId::Result(id)).saturating_add(self.tick_period().unwrap_or_default());
+        self.format() < 9 && self.period_in_force().is_some_and(|period| age >= period)
     }
 
     /// Begins an open upload's week afresh.

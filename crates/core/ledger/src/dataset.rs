@@ -97,6 +97,15 @@ impl Sums {
 }
 
 impl Contents {
+    /// The other inputs that are part of it.
+    pub fn includes(&self) -> &[JobId] {
+        match self {
+            Self::Uploading(upload) => &upload.includes,
+            Self::Input(input) => &input.includes,
+            Self::Outputs | Self::Result { .. } => &[],
+        }
+    }
+
     fn unevenness(&self) -> u64 {
         match self {
             Self::Uploading(upload) => unevenness(upload.pieces.iter().map(|it| it.bytes), 0),

@@ -127,6 +127,8 @@ pub(crate) struct AddedIn9 {
     pub trusted_pipes: OrdSet<JobId>,
     /// See [`SampleRow`](crate::SampleRow).
     pub study_rows: crate::study::StudyRows,
+    /// See [`Ledger::version_pages`].
+    pub version_pages: OrdMap<JobId, crate::VersionPages>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

@@ -151,6 +151,7 @@ impl Ledger {
         self.added.queue.leave(&upload);
         self.keys.remove(&(upload.owner, upload.key));
         self.release_copied(id);
+        self.restart_included(id);
         self.take_back_claim(id);
         self.added.found_outputs.remove(&id);
         self.added_in_8.groupings.remove(&id);

@@ -136,13 +136,8 @@ impl Ledger {
     /// Each input that cannot go, with the upload or job whose input needs it.
     fn pins(&self) -> impl Iterator<Item = (JobId, JobId)> {
         self.datasets.inputs().flat_map(|(job, dataset)| {
-            let includes = match &dataset.contents {
-                Contents::Uploading(upload) => &upload.includes[..],
-                Contents::Input(input) => &input.includes[..],
-                Contents::Outputs | Contents::Result { .. } => &[],
-            };
             let own = self.running.contains(&job).then_some(job);
-            includes.iter().copied().chain(own).map(move |pinned| (pinned, job))
+            dataset.contents.includes().iter().copied().chain(own).map(move |pinned| (pinned, job))
         })
     }
 
@@ -168,9 +163,17 @@ impl Ledger {
         if let Some(refusal) = refusals.min_by_key(|it| matches!(it, Refusal::DatasetInUse(_))) {
             return Outcome::Refused(refusal);
         }
+        self.restart_included(job);
         self.drop_kept_input(job);
         changes.push(Change::Job(job));
         Outcome::Done
+    }
+
+    /// Gives a whole period to all that an upload or a kept input includes, before that is deleted. An input that expires needs
+    /// none of this: nobody has used what it includes for a period either, or that is younger.
+    pub(crate) fn restart_included(&mut self, job: JobId) {
+        let included = self.contents(DatasetId::Input(job)).map_or(&[][..], Contents::includes).to_vec();
+        self.restart_ages(included.into_iter().map(DatasetId::Input));
     }
 
     pub(crate) fn drop_kept_input(&mut self, job: JobId) {

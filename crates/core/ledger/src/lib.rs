@@ -86,6 +86,7 @@ pub use standing::{Barrable, Standing};
 pub use study::{
     Amendment, AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleChange, SampleCounts, SampleRecord,
     SampleRow, SampleState, SettledRow, Study, StudyAction, StudyId, StudyPublication, StudyRefusal,
+    VersionPage, VersionPages,
 };
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;

@@ -1,14 +1,14 @@
 //! Making a finalized job's result public, and taking it back.
 //!
 //! People cite a published result, so it must not vanish by accident: it does not expire, and it cannot be deleted until it
-//! has been unpublished.
+//! has been unpublished. Its retention period then begins afresh.
 
 use std::sync::Arc;
 
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Barrable, Job, Ledger, Outcome, Phase, Refusal, UnixTime};
+use crate::{Barrable, Job, Ledger, Outcome, Phase, Refusal, UnixTime, dataset::DatasetId};
 
 /// What a result's public page says about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ impl Ledger {
             self.note_admission(Barrable::Result(id));
         } else if first_at.is_some() {
             self.note_unpublished(id);
+            self.restart_ages([DatasetId::Result(id)]);
         }
         Outcome::Done
     }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::sheet::StudyRows;
 pub use self::{
     amend::{Amendment, SampleChange},
-    publication::StudyPublication,
+    publication::{StudyPublication, VersionPage, VersionPages},
     sheet::{AskedRow, CurrentRows, RowJob, RowRead, RowVerdict, SampleRow, SettledRow},
 };
 use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
@@ -348,6 +348,7 @@ impl Ledger {
         if study.publication.is_some() {
             return Err(StudyRefusal::Published(id).into());
         }
+        self.added_in_9.version_pages.remove(&id);
         let studies = &mut self.added_in_8.studies;
         studies.all.remove(&id);
         let mut jobs =

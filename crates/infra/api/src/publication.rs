@@ -27,6 +27,9 @@ pub struct PublishedAt {
     pub id: JobId,
     /// Under the grid's public name, if it has one.
     pub url: String,
+    /// For a study: the versions that a restore had hidden, and that stay private. Their results can expire again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub still_hidden: Vec<u32>,
 }
 
 /// All that is published, newest first.

@@ -220,6 +220,10 @@ pub struct StudyStatus {
     /// On request, for the owner and the newest version: what a sheet needs to know of each sample.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rows: BTreeMap<String, SampleRow>,
+    /// The jobs of any version that are public by their own pages, or through other studies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub public_elsewhere: Vec<JobId>,
 }
 
 /// What a request for a study's status may ask.
@@ -337,7 +341,7 @@ impl NewSample {
     pub const FIELDS_BYTES_MAX: usize = 64 << 10;
 }
 
-/// Publishes a version of a study, or edits its page. What is left out stays as it was, and an empty text removes a licence or a DOI.
+/// Publishes a version of a study, or edits its page. What is left out is as on its page, or on the nearest version's, and an empty text removes a licence or a DOI.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct NewStudyPage {
@@ -353,6 +357,8 @@ pub struct NewStudyPage {
     pub licence: Option<String>,
     /// As in `10.5281/zenodo.1234`.
     pub doi: Option<String>,
+    /// Allows a change to the title, authors, licence or DOI of a version that has been public, and so may have been cited.
+    pub correct: bool,
 }
 
 /// What a study's public page says about it.
@@ -370,7 +376,7 @@ pub struct StudyPage {
     pub licence: Option<String>,
     /// With no prefix, as in `10.5281/zenodo.1234`.
     pub doi: Option<String>,
-    /// When it was first published, in Unix time.
+    /// When this version was first published, in Unix time.
     pub published_at: u64,
 }
 

@@ -25,8 +25,10 @@ pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const LEDGER_POLL: Duration = Duration::from_millis(250);
 /// How soon a coordinator notes a revocation that another has taken, or a conviction, for a restore. It visits every account.
 pub(crate) const BARRED_SAVED_EVERY: Duration = Duration::from_secs(2);
-/// How long `unpublish` waits for a majority to save theirs.
+/// How long a withdrawal or a revocation waits for a majority to save theirs.
 pub(crate) const BARRED_SAVE_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A public download goes on for this long on one reading of the ledger that a majority has confirmed.
+pub(crate) const PUBLIC_CONFIRMED_FOR: Duration = Duration::from_secs(1);
 pub(crate) const BACKUP_RETRY_AFTER: Duration = Duration::from_secs(3);
 pub(crate) const ROTATION_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How long a silent coordinator's word on the root token is awaited. It takes three round trips.

@@ -9,6 +9,7 @@ mod datasets;
 mod disks;
 mod loads;
 mod orders;
+mod protection;
 mod queue;
 mod room;
 mod statuses;

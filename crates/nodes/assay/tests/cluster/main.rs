@@ -50,6 +50,7 @@ mod lab;
 mod liars;
 mod lineage;
 mod lookups;
+mod losses;
 mod lost_outputs;
 mod machines;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -88,6 +89,7 @@ mod uploads;
 mod user_seals;
 mod volunteer;
 mod web_clients;
+mod withdrawals;
 #[cfg(target_os = "linux")]
 mod worker_install;
 mod worker_page;

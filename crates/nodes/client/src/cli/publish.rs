@@ -1,6 +1,7 @@
 //! `assay job publish` and `unpublish`.
 
-use assay_api::{NewPublication, Receipt};
+use anyhow::bail;
+use assay_api::{JobStatus, NewPublication, Receipt};
 use assay_program::{shown_name, without_folders};
 use serde_json::json;
 
@@ -17,23 +18,30 @@ pub struct Publish {
     /// What the result is, in plain text, with blank lines between paragraphs
     #[arg(long, value_name = "TEXT")]
     description: Option<String>,
+    /// Publish it although its signed receipt has local folders
+    #[arg(long)]
+    show_folders: bool,
 }
 
 impl Publish {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
-        let Self { job, title, description } = self;
+        let Self { job, title, description, show_folders } = self;
         let id = client.resolve_to_change(&job).await?;
+        let is_finalized = |status: JobStatus| status.root.is_some() && !status.deleted;
+        if !show_folders
+            && is_finalized(client.status(id).await?)
+            && let Some(path) = local_path_in(client.receipt(id).await?.receipt)
+        {
+            bail!(
+                "its signed receipt would be public too, and has local folders, as in {}. If those are private, submit the job again, \
+                 with any side inputs beside the pipeline's file. Otherwise add --show-folders",
+                shown_name(&path)
+            );
+        }
         let page = client.publish(id, &NewPublication { title, description }).await?;
         eprintln!(
             "Anybody can now download this result, and see the names of its input files. It does not expire."
         );
-        if let Some(path) = local_path_in(client.receipt(id).await?.receipt) {
-            eprintln!(
-                "warning: its signed receipt is public too, and has local folders, as in {}. If those are private, run `assay job \
-                 unpublish {id}`, and submit the job again, with any side inputs beside the pipeline's file.",
-                shown_name(&path)
-            );
-        }
         output.print(&page, page.url.clone())
     }
 }

@@ -62,7 +62,7 @@ pub enum Command {
     },
     /// Give one version of a study a public page. Samples that are added later stay private. It takes an admin token
     Publish(publish::Publish),
-    /// Withdraw every published version. If the grid has a retention period, the results can expire again
+    /// Withdraw every published version. If the grid has a retention period, the results expire a whole period later
     Unpublish {
         #[arg(help = STUDY_TO_CHANGE)]
         study: String,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use assay_api::{Cause, Problem};
 use assay_commitment::NodeId;
 use assay_https::{Client, Error, Postcard};
 use assay_ledger::{Barrable, Ledger};
@@ -14,7 +15,7 @@ use assay_raft::recovery::majority;
 use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{List, log, save, try_to_save};
+use super::{List, log, try_to_save};
 use crate::{
     Config,
     params::{BARRED_SAVE_WAIT_MAX, PEERS_TIMEOUT},
@@ -83,8 +84,9 @@ async fn gather(shared: &Shared) -> anyhow::Result<Vec<List>> {
     Ok(lists)
 }
 
-/// Saves this list and enough others that any majority which survives has one of them. If they fail, the order holds all the same.
-pub(crate) async fn save_at_majority(shared: &Shared) {
+/// Saves this list and enough others that any majority which survives has one of them. If they fail, the order holds all the
+/// same, but only until a restore, and its sender is told so.
+pub(crate) async fn save_at_majority(shared: &Shared) -> Result<(), Problem> {
     let config = &shared.config;
     let (client, mut calls) = (Client::new(&config.key, Default::default()), JoinSet::new());
     for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
@@ -93,13 +95,20 @@ pub(crate) async fn save_at_majority(shared: &Shared) {
             client.call::<_, bool>(&member.peer, SAVE_PATH, &(), LIST_BYTES_MAX).await
         }));
     }
-    save(shared).await;
-    let mut saved = 1;
+    let own = timeout(BARRED_SAVE_WAIT_MAX, save_for_peer(shared)).await;
+    let mut saved = usize::from(own == Ok(true));
     while saved < majority(config.raft_members().count())
         && let Some(answer) = calls.join_next().await
     {
         saved += usize::from(matches!(answer, Ok(Ok(Ok(true)))));
     }
+    if saved < majority(config.raft_members().count()) {
+        return Err(Cause::Unavailable.because(
+            "it has taken effect, but too few coordinators could record that on their disks, so a restore would undo it. Run the \
+             command again once most of them are up and have room",
+        ));
+    }
+    Ok(())
 }
 
 /// A list must not follow a restored ledger before that has been held against the others, or it would vouch for all of it.

@@ -161,7 +161,13 @@ pub struct RecoveryQuery {
 }
 
 pub(super) async fn administer(shared: &Shared, operator: &Submitter, admin: Admin) -> JsonReply<()> {
+    let is_withdrawal =
+        matches!(admin, Admin::RevokeToken(_) | Admin::RevokeInvitation(_) | Admin::Suspend { .. });
     operator.order(shared, Action::Admin(admin)).await?;
-    crate::barred::save(shared).await;
+    if is_withdrawal {
+        crate::barred::peers::save_at_majority(shared).await?;
+    } else {
+        crate::barred::save(shared).await;
+    }
     Ok(Json(()))
 }

@@ -32,7 +32,10 @@ pub async fn overview(
     in_turn(move || {
         let datasets =
             ledger.kept_inputs().map(|kept| datasets::describe(&shared, &ledger, kept, None)).collect();
-        let studies = ledger.studies().map(|study| studies::summary(&ledger, study, study.version)).collect();
+        let studies = ledger
+            .studies()
+            .map(|study| studies::lost::summary(&shared, &ledger, study, study.version))
+            .collect();
         Ok(Json(Overview::of(&ledger, &shared.view().jobs, studies, datasets, &query)))
     })
     .await
@@ -54,6 +57,7 @@ pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<Str
 #[utoipa::path(get, path = "/v1/studies/{id}/view", tag = "dashboard", params(("id" = String, Path)),
     responses((status = OK, content_type = "application/json")))]
 pub async fn study_view(
+    State(shared): Api,
     NamedReader(ledger, caller, _): NamedReader,
     Path(text): Path<String>,
     Query(query): Query<ListQuery>,
@@ -61,7 +65,11 @@ pub async fn study_view(
     in_turn(move || {
         let (study, version) = studies::find(&ledger, &caller, &text, false)?;
         Ok(Json(StudyView::of(
-            studies::status(&ledger, (study, version), &caller, false),
+            studies::lost::marked(
+                &shared,
+                &ledger,
+                studies::status(&ledger, (study, version), &caller, false),
+            ),
             study.version,
             &query,
         )))

@@ -5,7 +5,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use assay_api::{
-    NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE,
+    Cause, NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE,
     lookup::{ProofBatch, SearchAnswer, SearchBatch, SequenceFound, SequenceSearch},
 };
 use assay_dataflow::JobId;
@@ -50,11 +50,16 @@ pub async fn publish(
     let title = title.unwrap_or_else(|| format!("Result {id}"));
     let description = new.description.or(old.map(|old| old.description.clone())).unwrap_or_default();
     check_publication(&title, &description).map_err(invalid)?;
+    if old.is_none() && super::report::has_lost_data(job, &shared) {
+        return Err(
+            Cause::Conflict.because(format!("the DATA of job {id} IS LOST: see `assay job status {id}`"))
+        );
+    }
     operator
         .order(&shared, Action::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
         .await?;
     crate::barred::save(&shared).await;
-    Ok(Json(PublishedAt { id, url: format!("{}/results/{id}", origin(&shared)) }))
+    Ok(Json(PublishedAt { id, url: format!("{}/results/{id}", origin(&shared)), still_hidden: Vec::new() }))
 }
 
 /// The grid's public name, or else this coordinator's.
@@ -66,16 +71,32 @@ pub(super) fn origin(shared: &Shared) -> String {
 #[utoipa::path(delete, path = "/v1/jobs/{id}/publication", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK)))]
 pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> JsonReply<()> {
-    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
+    let found = find_to_change(&submitter.ledger, &submitter.name, &id)?;
+    let job = found.id;
     submitter.may_change(job)?;
+    check_none_would_expire(&submitter.ledger, found.publication.iter().map(|_| job))?;
     submitter.order(&shared, Action::SetPublication(job, None)).await?;
-    crate::barred::peers::save_at_majority(&shared).await;
+    crate::barred::peers::save_at_majority(&shared).await?;
     match auth::read(&shared).await?.published_with(job) {
-        Some((study, _)) => Err(assay_api::Cause::Conflict.because(format!(
+        Some((study, _)) => Err(Cause::Conflict.because(format!(
             "job {job} is still public, as a sample of a published study; to withdraw it, run `assay study unpublish {}`",
             study.id
         ))),
         None => Ok(Json(())),
+    }
+}
+
+/// Refuses to end the protection of results that a grid in an earlier format would delete at once.
+pub(super) fn check_none_would_expire(
+    ledger: &Ledger,
+    mut jobs: impl Iterator<Item = JobId>,
+) -> Result<(), Problem> {
+    match jobs.find(|&job| ledger.would_expire_at_once(job)) {
+        Some(job) => Err(Cause::Conflict.because(format!(
+            "that would delete the result of job {job}, which is older than the retention period. The operator must first run `assay \
+             cluster activate`, after which it gets a new period, or `assay retention off`"
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -91,11 +112,10 @@ pub async fn page(
     let (ledger, id) = published(&shared, &id).await?;
     let (job, publication) = ledger.published(id).ok_or_else(not_published)?;
     let contents = results.contents(&ledger, id, from.ip()).await?;
+    let sample = ledger.published_sample(id).filter(|_| ledger.own_page(id).is_none());
+    let publication = sample.as_ref().map_or(publication, |(_, version)| &version.page);
     let mut page = assay_website::result(&contents, job, publication, ledger.members());
-    if let Some((study, sample)) = ledger.sample_of(id)
-        && ledger.own_page(id).is_none()
-        && ledger.published_study(study.id).is_some()
-    {
+    if let Some((sample, _)) = sample {
         page.title = format!("{sample}, a sample of: {}", page.title);
     }
     Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (header::CACHE_CONTROL, "no-store")], Json(page)))

@@ -118,7 +118,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
 }
 
 /// What an ended job's kept input has lost is shown with that dataset.
-fn has_lost_data(job: &Job, shared: &Shared) -> bool {
+pub(super) fn has_lost_data(job: &Job, shared: &Shared) -> bool {
     let alerts = &shared.notary_alerts;
     match job.ending {
         None => {

@@ -1,5 +1,6 @@
 //! Listing, showing, changing and signing studies.
 
+pub(super) mod lost;
 pub(super) mod public;
 pub(super) mod sheet;
 
@@ -35,9 +36,11 @@ const PARAMS_BYTES_MAX: usize = 1024;
 /// List every study, oldest first.
 #[utoipa::path(get, path = "/v1/studies", tag = "studies", operation_id = "list_studies",
     responses((status = OK, body = Vec<StudySummary>)))]
-pub async fn list(Reader(ledger): Reader) -> Response {
+pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Response {
     in_turn(move || {
-        let mut all = Vec::from_iter(ledger.studies().map(|study| summary(&ledger, study, study.version)));
+        let mut all = Vec::from_iter(
+            ledger.studies().map(|study| lost::summary(&shared, &ledger, study, study.version)),
+        );
         all.sort_by(|one, other| (one.created_at, &one.name).cmp(&(other.created_at, &other.name)));
         Json(all).into_response()
     })
@@ -48,13 +51,15 @@ pub async fn list(Reader(ledger): Reader) -> Response {
 #[utoipa::path(get, path = "/v1/studies/{id}", tag = "studies", operation_id = "show_study",
     params(("id" = String, Path), StudyQuery), responses((status = OK, body = StudyStatus)))]
 pub async fn show(
+    State(shared): Api,
     NamedReader(ledger, caller, _): NamedReader,
     Path(text): Path<String>,
     Query(query): Query<StudyQuery>,
 ) -> Result<Response, Problem> {
     in_turn(move || {
         let (study, version) = find(&ledger, &caller, &text, query.to_change)?;
-        Ok(Json(status(&ledger, (study, version), &caller, query.files)).into_response())
+        Ok(Json(lost::marked(&shared, &ledger, status(&ledger, (study, version), &caller, query.files)))
+            .into_response())
     })
     .await
 }
@@ -117,7 +122,7 @@ pub async fn amend(
     order(&shared, &submitter, StudyAction::Amend(id, Amendment { params, samples })).await?;
     let ledger = auth::read(&shared).await?;
     let study = ledger.study(id).ok_or_else(|| no_study(&text))?;
-    Ok(Json(summary(&ledger, study, study.version)))
+    Ok(Json(lost::summary(&shared, &ledger, study, study.version)))
 }
 
 /// Delete a study of your own, with its samples' jobs and results. Its kept inputs stay.
@@ -265,7 +270,7 @@ pub(super) fn summary(ledger: &Ledger, study: &Study, version: u32) -> StudySumm
         counted: counts.counted - deleted,
         counting: counts.counting,
         lacking: counts.lacking + deleted,
-        publication: ledger.published_study(study.id).map(|(_, publication)| public::page(publication)),
+        publication: ledger.published_study(study.id).map(|(_, it)| public::page(ledger, study, it, version)),
     }
 }
 
@@ -309,6 +314,7 @@ pub(super) fn status(
             .map(|(name, row)| (name.into(), row.unsent.iter().map(|it| shown(&it.name)).collect()))
             .collect(),
         rows: if with_files && is_owner && is_newest { sheet::rows(ledger, study) } else { BTreeMap::new() },
+        public_elsewhere: ledger.public_apart_from(study).into_iter().collect(),
     }
 }
 

@@ -1,6 +1,12 @@
 //! Sending bytes to a stranger, at the strangers' rate, for as long as the result is published.
 
-use std::{io, net::IpAddr, ops::Range, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::IpAddr,
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use assay_api::{Cause, Problem, notary::file_range_path};
 use assay_dataflow::JobId;
@@ -9,7 +15,10 @@ use assay_liveness::LEASE;
 use axum::{body::Body, http::HeaderMap, response::Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     BYTES_PER_SECOND, PublishedResults,
@@ -18,7 +27,7 @@ use super::{
     range::Portion,
     slots::Slot,
 };
-use crate::params::DOWNLOAD_STALL_MAX;
+use crate::params::{DOWNLOAD_STALL_MAX, LEDGER_POLL, PUBLIC_CONFIRMED_FOR};
 
 /// Downloads take turns at the rate limiter in pieces of at most this size.
 const TURN_BYTES_MAX: usize = 64 << 10;
@@ -81,7 +90,13 @@ impl PublishedResults {
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
         let (out, mut chunks) = mpsc::channel(1);
-        let sending = tokio::spawn(send(Download { results: self, job, out, _slot: slot }));
+        let sending = tokio::spawn(send(Download {
+            results: self,
+            job,
+            out,
+            confirmed_at: Mutex::default(),
+            _slot: slot,
+        }));
         let failure = stream::once(sending).filter_map(async |ended| match ended {
             Ok(sent) => sent.err().map(Err),
             Err(panic) => Some(Err(io::Error::other(panic))),
@@ -106,6 +121,8 @@ pub(super) struct Download {
     results: Arc<PublishedResults>,
     job: JobId,
     out: mpsc::Sender<Bytes>,
+    /// When this coordinator's ledger was last known to be current.
+    confirmed_at: Mutex<Option<Instant>>,
     _slot: Slot,
 }
 
@@ -135,14 +152,30 @@ impl Download {
     async fn send(&self, bytes: Bytes) -> io::Result<()> {
         for turn in bytes.chunks(TURN_BYTES_MAX) {
             self.results.limiter.take(turn.len()).await;
-            if self.results.shared.replica.peek(|ledger| ledger.published(self.job).is_none()) {
-                return Err(io::Error::other(not_published()));
-            }
+            self.check_is_published().await?;
             // A copy, so that a connection that has stalled does not keep a whole receipt in memory.
             timeout(DOWNLOAD_STALL_MAX, self.out.send(Bytes::copy_from_slice(turn)))
                 .await?
                 .map_err(io::Error::other)?;
         }
         Ok(())
+    }
+
+    /// A coordinator that is cut off hears of no withdrawal. So the download pauses while there is no majority, and ends after a lease.
+    async fn check_is_published(&self) -> io::Result<()> {
+        let replica = &self.results.shared.replica;
+        if self.confirmed_at.lock().unwrap().is_none_or(|at| at.elapsed() > PUBLIC_CONFIRMED_FOR) {
+            let confirm = async {
+                while replica.read(|_| ()).await.is_err() {
+                    sleep(LEDGER_POLL).await;
+                }
+            };
+            timeout(LEASE, confirm).await?;
+            *self.confirmed_at.lock().unwrap() = Some(Instant::now());
+        }
+        match replica.peek(|ledger| ledger.published(self.job).is_some()) {
+            true => Ok(()),
+            false => Err(io::Error::other(not_published())),
+        }
     }
 }

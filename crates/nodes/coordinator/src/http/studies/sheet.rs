@@ -17,7 +17,7 @@ use axum::{
     extract::{Path, State},
 };
 
-use super::{check_job, check_sample, checked_params, no_study, order, summary, to_change};
+use super::{check_job, check_sample, checked_params, no_study, order, to_change};
 use crate::{
     http::{
         Api, JsonReply,
@@ -105,7 +105,7 @@ async fn carry_out(
     }
     let ledger = auth::read(shared).await?;
     let study = ledger.study(id).ok_or_else(|| no_study(&id.to_string()))?;
-    Ok(Json(SheetOutcome { study: summary(&ledger, study, study.version), refused }))
+    Ok(Json(SheetOutcome { study: super::lost::summary(&shared, &ledger, study, study.version), refused }))
 }
 
 fn read_of(row: &SheetRow) -> RowRead {

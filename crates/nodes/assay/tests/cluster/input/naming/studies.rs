@@ -313,7 +313,7 @@ fn samples_that_are_added_after_publishing_stay_private() {
         scene.json("study publish march --author 'A. Lee' --author Bo --licence CC0 --doi doi:10.5281/z.1");
     let id = page["id"].as_str().unwrap();
     scene.added("bo,b.fq,harbour", "");
-    scene.run("assay study publish march --title March");
+    scene.run("assay study publish march --title March --correct");
     let is_public = |sample: &str| {
         let job = scene.json(&format!("job status march-{sample}"));
         public(&format!("results/{}/receipt", job["id"].as_str().unwrap())).is_some()
