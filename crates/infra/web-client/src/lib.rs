@@ -9,7 +9,7 @@ mod pause;
 mod proxies;
 
 pub use pause::Pause;
-pub use proxies::{Traffic, proxy_variables, tunnels};
+pub use proxies::{Traffic, is_proxy_unreadable, proxy_variables, tunnels};
 
 /// Some servers refuse a client that does not say who it is.
 pub const USER_AGENT: &str = concat!("assay/", env!("CARGO_PKG_VERSION"));

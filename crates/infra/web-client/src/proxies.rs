@@ -3,6 +3,7 @@
 use std::env;
 
 use hyper_util::client::proxy::matcher::Matcher;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use reqwest::{NoProxy, Proxy};
 
 /// These mean another machine to a proxy than to us: loopback and link-local addresses, in each spelling.
@@ -39,7 +40,25 @@ pub fn proxy_variables() -> impl Iterator<Item = (&'static str, String)> {
 
 fn url(name: &str) -> Option<String> {
     let is_all_exempt = exempt_hosts().split(',').any(|host| host.trim() == "*");
-    variable(name).or_else(|| variable("all_proxy")).filter(|_| !is_all_exempt)
+    variable(name).or_else(|| variable("all_proxy")).filter(|_| !is_all_exempt).map(|it| escaped(&it))
+}
+
+/// A proxy's URL as people type it, with its name and password escaped. It has no path, so they end at its last `@`. A parser of
+/// URLs would end them at the first `/`, `#` or `@`, and take a part of the password for the host, which messages show.
+fn escaped(typed: &str) -> String {
+    let Some((front, host)) = typed.trim().rsplit_once('@') else { return typed.trim().into() };
+    let has_scheme = |(scheme, _): &(&str, &str)| scheme.bytes().all(|letter| letter.is_ascii_alphanumeric());
+    let (scheme, account) = front.split_once("://").filter(has_scheme).unwrap_or(("http", front));
+    let escape =
+        |text| percent_encode(&Vec::from_iter(percent_decode_str(text)), NON_ALPHANUMERIC).to_string();
+    format!("{scheme}://{}@{host}", Vec::from_iter(account.splitn(2, ':').map(escape)).join(":"))
+}
+
+/// Whether `https_proxy` is set to what [`tunnels`] cannot read, and so passes over.
+pub fn is_proxy_unreadable() -> bool {
+    let any_server = "https://example.org".parse().expect("it is a URL");
+    url("https_proxy")
+        .is_some_and(|url| Matcher::builder().https(url).build_lossy().intercept(&any_server).is_none())
 }
 
 fn exempt_hosts() -> String {
@@ -48,4 +67,21 @@ fn exempt_hosts() -> String {
 
 fn variable(name: &str) -> Option<String> {
     [name.to_uppercase(), name.into()].iter().flat_map(env::var).find(|value| !value.is_empty())
+}
+
+#[test]
+fn a_password_may_have_any_sign() {
+    for (typed, name, password) in [
+        ("http://ann:Summer@2026@proxy:3128", "ann", "Summer@2026"),
+        ("http://ann:2026#a/b?c:d@proxy:3128/ ", "ann", "2026#a/b?c:d"),
+        ("CAMPUS\\ann:100%://@proxy:3128", "CAMPUS\\ann", "100%://"),
+        ("http://ann:a%40b@proxy:3128", "ann", "a@b"),
+    ] {
+        let rules = Matcher::builder().https(escaped(typed)).build_lossy();
+        let proxy = rules.intercept(&"https://example.org".parse().unwrap()).expect(typed);
+        let sent =
+            reqwest::Client::new().get("http://proxy").basic_auth(name, Some(password)).build().unwrap();
+        assert_eq!(proxy.uri(), "http://proxy:3128/");
+        assert_eq!(proxy.basic_auth(), sent.headers().get("authorization"));
+    }
 }

@@ -154,6 +154,11 @@ impl Worker {
         let endpoint = open_endpoint(&network, config.bind.is_some(), &key).map_err(Error::Network)?;
         let wire = network.wire;
         let receive_window_bytes = config.download.bytes_per_second().map(|_| network.stream_window_bytes);
+        if assay_web_client::is_proxy_unreadable() {
+            tracing::warn!(
+                "https_proxy cannot be read as a URL such as http://HOST:PORT, so no proxy is used"
+            );
+        }
         let proxies = Proxies::new(assay_web_client::tunnels(), assay_web_client::USER_AGENT);
         let options = ClientOptions {
             proxies: Some(proxies.clone()),
