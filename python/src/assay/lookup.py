@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import json
 import os
 from abc import ABC, abstractmethod
@@ -80,7 +81,7 @@ class SearchableStudy(_Queried):
     ) -> dict[str, NDArray[numpy.uint64]]:
         """For each sample, the count of each k-mer in a list, or along one sequence, as for one result."""
         (_header, *lines), listed = self._count_lines(kmers, *flags(allow_lacking=allow_lacking))
-        samples = groupby(lines, lambda line: line.partition("\t")[0])
+        samples = groupby(lines, lambda line: next(csv.reader([line], delimiter="\t"))[0])
         return {sample: _counts_in(list(its_lines), listed) for sample, its_lines in samples}
 
     def query_fasta(self, file: StrPath, *, allow_lacking: bool = False) -> list[SampleCoverage]:

@@ -138,6 +138,8 @@ fn no_figure_is_printed_that_could_pass_for_an_absence() {
     assert_eq!(shell.run(query).0, 1);
     shell.write("q.fa", &format!("{unsearchable}>absent\nAAAAAAAAAAA\n"));
     assert_eq!(shell.run(query).1, "protein\t0\tNA\tNA\nprimer\t0\tNA\tNA\nabsent\t1\t0\t0\n");
+    shell.write("q.fa", ">aph(3\")\x1bIb\nAAAAAAAAAAA\n");
+    assert_eq!(shell.run(query).1, "\"aph(3\"\") Ib\"\t1\t0\t0\n");
 }
 
 #[test]

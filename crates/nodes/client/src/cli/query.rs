@@ -180,7 +180,10 @@ impl Query {
         );
         let counts = search.counts(&sequences).inspect_err(|_| {
             if let Some(file) = self.kmers.iter().find(|name| Path::new(name).is_file()) {
-                eprintln!("To look up the sequences in a file, give it as --fasta {file}");
+                eprintln!(
+                    "To look up the sequences in a file, give it as --fasta {}",
+                    assay_program::shell_word(file)
+                );
             }
         })?;
         drop(search);
@@ -214,11 +217,12 @@ impl Query {
             SequenceRow { name, kmers, solid, median_count }
         };
         let (header, rows) = ("name\tkmers\tsolid\tmedian_count", |result| table.of(result).map(row));
-        self.print(samples, header, rows, |out, SequenceRow { name, kmers, solid, median_count }| match solid
-            .zip(median_count)
-        {
-            Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),
-            None => writeln!(out, "{name}\t{kmers}\tNA\tNA"),
+        self.print(samples, header, rows, |out, SequenceRow { name, kmers, solid, median_count }| {
+            let name = quoted_for_tsv(&as_cell(&name));
+            match solid.zip(median_count) {
+                Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),
+                None => writeln!(out, "{name}\t{kmers}\tNA\tNA"),
+            }
         })
     }
 
