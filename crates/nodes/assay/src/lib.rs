@@ -50,7 +50,8 @@ pub fn was_double_clicked() -> bool {
 /// Prints the error with which a command ended, and returns `code`.
 pub fn report(error: &anyhow::Error, code: u8) -> ExitCode {
     // The code must get out even if the message cannot.
-    _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
+    let message = assay_program::without_url_secrets(&format!("error: {error:#}\n"));
+    _ = io::Write::write_all(&mut io::stderr(), message.as_bytes());
     if cfg!(windows) && was_double_clicked() {
         // The window closes when the program ends.
         eprintln!("Press Enter to close this window.");

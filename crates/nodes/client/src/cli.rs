@@ -81,7 +81,7 @@ pub struct UsageError(pub String);
 
 /// `job wait --timeout` or `study wait --timeout` ran out. The exit code is 3.
 #[derive(Debug, thiserror::Error)]
-#[error("{kind} {name} {state}. To go on waiting: assay {kind} wait {name}")]
+#[error("{kind} {name} {state}. To go on waiting: assay {kind} wait {}", assay_program::shell_word(.name))]
 pub struct TimedOut {
     kind: &'static str,
     name: String,

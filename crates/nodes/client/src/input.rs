@@ -188,7 +188,11 @@ impl LocalFile {
             bail!("cannot read {name}: {advice}");
         }
         let unreadable = || format!("cannot read {name}");
-        ensure!(!path.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
+        ensure!(
+            !path.is_dir(),
+            "{name} is a folder; name the files in it, as in {}/*",
+            assay_program::shell_word(&name)
+        );
         let (file, mut head) = (InputFile::at(path).with_context(unreadable)?, Vec::new());
         // What is read from a pipe is gone, so a pipe is left alone until its turn.
         if file.bytes().is_some() {

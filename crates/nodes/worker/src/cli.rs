@@ -391,13 +391,19 @@ fn default_dir() -> Option<PathBuf> {
 fn uninstall_command(folder: &WorkerFolder) -> String {
     match default_dir().as_deref() == Some(folder.path()) {
         true => "assay worker uninstall".into(),
-        false => format!("assay worker uninstall --dir {}", folder.path().display()),
+        false => format!(
+            "assay worker uninstall --dir {}",
+            assay_program::shell_word(&folder.path().to_string_lossy())
+        ),
     }
 }
 
 fn mention_installed_elsewhere(folder: &WorkerFolder) {
     if let Some(installed) = autostart::enabled_elsewhere(folder) {
-        eprintln!("Another worker starts at login. To reach it, give --dir {installed}");
+        eprintln!(
+            "Another worker starts at login. To reach it, give --dir {}",
+            assay_program::shell_word(&installed)
+        );
     }
 }
 

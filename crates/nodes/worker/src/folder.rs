@@ -107,7 +107,7 @@ impl WorkerFolder {
         let (dir, inside) = (self.0.display(), self.0.join("assay"));
         Err(io::Error::other(format!(
             "{dir} has files in it that are not a worker's. Give it a new or empty folder, as with --dir {}",
-            inside.display()
+            assay_program::shell_word(&inside.to_string_lossy())
         )))
     }
 

@@ -29,8 +29,10 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     }
     fitting.extend(beginning_with(ledger, text));
     if fitting.is_empty() && ledger.studies().any(|study| study.name == text) {
-        return Err(Cause::NotFound
-            .because(format!("{text} is a study, and no job; see `assay study status {text}`")));
+        return Err(Cause::NotFound.because(format!(
+            "{text} is a study, and no job; see `assay study status {}`",
+            assay_program::shell_word(text)
+        )));
     }
     only(&fitting, text, DIGITS_MIN)
 }
