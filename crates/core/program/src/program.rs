@@ -43,6 +43,8 @@ pub trait Catalog: Send + Sync {
 pub enum InputUse {
     /// It is the job's whole input.
     Alone,
+    /// The same, and its client has found that the job's samples are the input's, though the job may use other columns of them.
+    AloneWithItsSamples,
     /// The job reads other datasets or files too.
     WithOthers,
 }

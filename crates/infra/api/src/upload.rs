@@ -61,6 +61,8 @@ pub struct UploadRoom {
     pub result_bytes: Option<u64>,
     /// The submitter's word that no release before 0.6.0 has misread these datasets. Without it, one that may have been is refused.
     pub assume_sound: bool,
+    /// The submitter's word that the job's samples have the names and files of its one dataset's, so their other fields may differ.
+    pub has_kept_samples: bool,
     /// Whether some of the input comes through a pipe, which is whole only by the submitter's word. The receipt will say so.
     pub trusted_pipe: bool,
 }

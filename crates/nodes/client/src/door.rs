@@ -16,6 +16,8 @@ pub struct RoomOptions {
     pub result_bytes: Option<u64>,
     /// See [`assay_api::UploadRoom::assume_sound`].
     pub assume_sound: bool,
+    /// See [`assay_api::UploadRoom::has_kept_samples`].
+    pub has_kept_samples: bool,
 }
 
 /// Repeats `request` for as long as running jobs have the room that it needs, and tells the user once.

@@ -8,6 +8,7 @@
 //! retry would fail in the same place.
 
 mod probe;
+pub(crate) mod stated_before;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -26,7 +27,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use crate::{
     Client, Error, GroupReads, InputSource, JobPlanner, RoomOptions,
     door::{is_no_room, when_admitted},
-    input::{MeasuredInput, ReadOptions, warn, warn_uncompared},
+    input::{MeasuredInput, ReadOptions, warn},
     keys::OtherInput,
     link_time::Inflow,
     params::RECHECK_EVERY,
@@ -206,6 +207,8 @@ impl Client {
             input_bytes: plan.likely_stored_bytes(&uploaded),
             result_bytes: request.room.result_bytes,
             assume_sound: request.room.assume_sound,
+            has_kept_samples: request.room.has_kept_samples,
+            input_version: measured.imported.as_ref().and_then(|it| stated_before::note(it, &options.stated)),
             trusted_pipe: self.trusts_pipe(input).await?,
             ..Default::default()
         };
@@ -329,7 +332,7 @@ impl Client {
             let files = input.files;
             if let Some(found) = &input.imported {
                 check_versions_known(found, key, upload.id)?;
-                warn_uncompared(progress, options.stated.keys());
+                stated_before::check(self, key, found, &options.stated).await?;
                 read.add(&[], &self.files_of_key(key).await?);
                 return Ok(());
             }

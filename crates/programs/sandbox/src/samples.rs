@@ -7,6 +7,7 @@
 //! A sample's last part is its only one that is not full, and may hold nothing but the label. So the parts' sizes show
 //! where each sample ends.
 
+mod narrowed;
 pub mod sheet;
 mod table;
 
@@ -45,7 +46,7 @@ pub struct Sample {
 }
 
 impl SampleTable {
-    pub fn with_only(self, shared: &BTreeSet<&str>) -> Self {
+    pub fn with_only(&self, shared: &BTreeSet<&str>) -> Self {
         let narrow = |fields: &[String]| {
             let kept = self.columns.iter().zip(fields).filter(|(column, _)| shared.contains(column.as_str()));
             kept.map(|(_, field)| field.clone()).collect()
@@ -55,8 +56,12 @@ impl SampleTable {
     }
 
     pub fn encode(&self) -> Result<Piece, String> {
-        let piece = Piece::from_bytes(serde_json::to_vec(self).expect("a table always serializes"));
+        let piece = Piece::from_bytes(self.to_json());
         Self::check_size(&piece).and_then(|()| self.check()).map(|()| piece)
+    }
+
+    fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a table always serializes")
     }
 
     /// A client may have written anything.

@@ -1,9 +1,10 @@
 //! What a pipeline asks of the store: room for its result, and inputs that were kept by earlier jobs.
 
+use assay_commitment::PieceRef;
 use assay_dataflow::{Pipeline, ProgramRef, ResultSize};
 use assay_program::InputUse;
 
-use crate::{file::DEFAULT_OUTPUT_MIB, params::SandboxParams};
+use crate::{SampleSheet, file::DEFAULT_OUTPUT_MIB, params::SandboxParams};
 
 /// The guess for a task that declares no `output_mib`, and the most that is guessed for a stage. The default limit says nothing of a
 /// result, and claiming it would have sweeps of many small tasks wait for each other.
@@ -28,18 +29,14 @@ pub fn result_size(pipeline: &Pipeline) -> ResultSize {
 
 /// A kernel can see how its input was cut, and where each sample ends. So a dataset serves only the pipelines that cut alike.
 pub fn can_read(reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> Result<(), String> {
-    let cutting = |program: &ProgramRef| {
-        let params: SandboxParams = serde_json::from_str(&program.params).ok()?;
-        let samples = params.samples.and_then(|at| program.attachments.get(at).copied());
-        Some((serde_json::to_string(&params.input).ok()?, samples))
-    };
     let (Some((wanted, samples)), Some((cut, cut_samples))) = (cutting(reader), cutting(packed_by)) else {
         return Err("it was packed for counting k-mers, which keeps neither names nor qualities".into());
     };
     if wanted != cut {
         return Err(format!("it was cut for a pipeline whose `input` is {cut}, and this one's is {wanted}"));
     }
-    if samples != cut_samples || samples.is_some() && used == InputUse::WithOthers {
+    let has_its_samples = used == InputUse::AloneWithItsSamples && samples.is_some() && cut_samples.is_some();
+    if samples != cut_samples && !has_its_samples || samples.is_some() && used == InputUse::WithOthers {
         return Err(
             "it holds samples, so it can only be read alone, and with the sample sheet that it had".into()
         );
@@ -49,4 +46,16 @@ pub fn can_read(reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> 
         return Err("beside other input, a pipeline's dataset must be cut again; update the client".into());
     }
     Ok(())
+}
+
+/// Whether an input that was `packed_by` this program has the sheet's samples, whichever of its columns that pipeline used.
+pub fn was_cut_for(packed_by: &ProgramRef, sheet: &SampleSheet) -> bool {
+    cutting(packed_by).and_then(|(_, samples)| samples).is_some_and(|kept| sheet.table().narrows_to(kept))
+}
+
+/// A pipeline's `input`, and the name of its table of samples.
+fn cutting(program: &ProgramRef) -> Option<(String, Option<PieceRef>)> {
+    let params: SandboxParams = serde_json::from_str(&program.params).ok()?;
+    let samples = params.samples.and_then(|at| program.attachments.get(at).copied());
+    Some((serde_json::to_string(&params.input).ok()?, samples))
 }

@@ -41,6 +41,7 @@ pub struct RoomArgs {
 impl RoomArgs {
     pub fn options(&self) -> RoomOptions {
         RoomOptions {
+            has_kept_samples: false,
             keep_input: self.keep_input,
             declared_bytes: self.input_size.map(|size| size.0).filter(|&bytes| bytes > 0),
             result_bytes: self.result_size.map(|size| size.0),

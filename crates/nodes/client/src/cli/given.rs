@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use assay_api::DatasetContents;
-use assay_sandbox::{SampleSheet, SheetOptions, StoredSide, UserPipeline, beside_sheet};
+use assay_sandbox::{SampleSheet, SheetOptions, StoredSide, UserPipeline, beside_sheet, storage};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{connect::GridArgs, dataset, submit_args::CommandArgs};
@@ -46,6 +46,8 @@ pub(super) struct GivenInput {
     pub sides: BTreeMap<PathBuf, StoredSide>,
     /// The datasets whose parts the job reads where they lie.
     pub included: Vec<DatasetContents>,
+    /// Whether the one of those was kept with this very sheet.
+    pub has_kept_samples: bool,
 }
 
 impl GivenInput {
@@ -135,6 +137,7 @@ impl GivenInput {
             let fitted = kept_sheet::fit(sheet, &self.sheet_path, first, &client).await;
             fitted
                 .with_context(|| format!("{} does not fit {}", self.sheet_path.display(), name.display()))?;
+            self.has_kept_samples = first.packed_by.iter().all(|it| storage::was_cut_for(it, sheet));
         }
         if !is_pipeline || self.names.len() + self.commands.len() == 1 && first.dataset.includes.is_empty() {
             self.names.retain(|name| !is_dataset(name));

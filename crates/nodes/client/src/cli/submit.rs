@@ -146,8 +146,10 @@ impl Submit {
             return Box::pin(self.count_each_sample(sheet, &session, output)).await;
         }
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
-        let resume =
-            format!("To resume, with no risk of a second job, run the same command with --key {key}");
+        let resume = format!(
+            "To resume, with no risk of a second job, run the same command with --key {}",
+            assay_program::shell_word(&key)
+        );
         let (name, keep_input) = (self.name.clone(), self.room.options().keep_input);
         let identity =
             Identity { key, name, resume, stated: Default::default(), keep_input, is_quiet: false };
@@ -204,6 +206,7 @@ impl Submit {
                 room: RoomOptions {
                     keep_input,
                     assume_sound: self.sound.assume_sound,
+                    has_kept_samples: given.has_kept_samples,
                     ..self.room.options()
                 },
                 key,

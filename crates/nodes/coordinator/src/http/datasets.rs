@@ -105,7 +105,7 @@ pub(super) fn check_is_still_kept(shared: &Shared, ledger: &Ledger, job: &Job) -
 /// Fails unless the caller may have `reader` read these datasets, and they were packed in a way that gives its right result.
 pub(super) fn check_readable(
     submitter: &Submitter,
-    names: &[DatasetName],
+    (names, has_kept_samples): (&[DatasetName], bool),
     reader: &ProgramRef,
     catalog: &dyn Catalog,
 ) -> Result<(), Problem> {
@@ -116,17 +116,18 @@ pub(super) fn check_readable(
             return Err(Cause::Invalid.because(format!("a job can read {most} datasets at most")));
         }
     }
-    check_packing(inputs, false, reader, catalog)
+    let used = if has_kept_samples { InputUse::AloneWithItsSamples } else { InputUse::Alone };
+    check_packing(inputs, used, reader, catalog)
 }
 
-/// Fails unless `reader` can read these inputs, and more files too if it `has_files`.
+/// Fails unless `reader` can read these inputs, each of which would be `used` so if it were the only one.
 pub(super) fn check_packing(
     inputs: Vec<&ClosedInput>,
-    has_files: bool,
+    used: InputUse,
     reader: &ProgramRef,
     catalog: &dyn Catalog,
 ) -> Result<(), Problem> {
-    let used = if has_files || inputs.len() > 1 { InputUse::WithOthers } else { InputUse::Alone };
+    let used = if inputs.len() > 1 { InputUse::WithOthers } else { used };
     inputs.into_iter().try_for_each(|input| {
         let refusal =
             |why| Cause::Invalid.because(format!("this job cannot read dataset {}: {why}", input.name));

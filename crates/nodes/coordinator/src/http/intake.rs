@@ -12,7 +12,7 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, ResultSize};
 use assay_ledger::{Action, FILES_MAX, Ledger, Outcome, Refusal, Terms, UPLOAD_NOTE_PERIOD};
-use assay_program::{Catalog, InputSummary, shown_name};
+use assay_program::{Catalog, InputSummary, InputUse, shown_name};
 use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
     Json,
@@ -165,10 +165,10 @@ fn check_can_cut(headers: &HeaderMap, draft: &Pipeline) -> Result<(), Problem> {
 fn terms(
     submitter: &Submitter,
     draft: &Pipeline,
-    UploadRoom { datasets, keep_input, input_bytes, result_bytes, .. }: UploadRoom,
+    UploadRoom { datasets, has_kept_samples, keep_input, input_bytes, result_bytes, .. }: UploadRoom,
     catalog: &dyn Catalog,
 ) -> Result<Terms, Problem> {
-    datasets::check_readable(submitter, &datasets, &draft.program, catalog)?;
+    datasets::check_readable(submitter, (&datasets, has_kept_samples), &draft.program, catalog)?;
     let result = result_bytes.map_or_else(|| catalog.result_size(draft), ResultSize::Given);
     Ok(Terms { datasets, keeps_input: keep_input, input_bytes, result })
 }
@@ -328,10 +328,11 @@ fn with_datasets(
         return Ok(if order.is_empty() { uploaded } else { order.into() });
     };
     let included: Vec<_> = submitter.ledger.included_in_upload(id).collect();
-    let has_files = !uploaded.is_empty();
+    // Its samples were compared when the upload was opened.
+    let used = if uploaded.is_empty() { InputUse::AloneWithItsSamples } else { InputUse::WithOthers };
     let mut all: Vec<_> =
         included.iter().flat_map(|input| input.parts.iter().copied()).chain(uploaded).collect();
-    datasets::check_packing(included, has_files, &upload.draft.program, shared.catalog.as_ref())?;
+    datasets::check_packing(included, used, &upload.draft.program, shared.catalog.as_ref())?;
     if order.is_empty() {
         return Ok(all);
     }

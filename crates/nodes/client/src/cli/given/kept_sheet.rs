@@ -1,7 +1,7 @@
 //! Holding a sample sheet against the dataset that was kept with it.
 //!
 //! Which sample a record belongs to was settled when it was cut. A sheet whose files have since been swapped or replaced says
-//! otherwise, so it is refused. Names are compared, and so are the contents of those files that are still on this machine.
+//! otherwise, so it is refused. Names are compared, and so are its checksums, and the contents of those files that are still on this machine.
 
 use std::{
     collections::BTreeMap,
@@ -14,14 +14,18 @@ use assay_api::{
     notary::{KeyPattern, RESULT_SCHEME, in_result},
 };
 use assay_dataflow::JobId;
-use assay_program::{InputFile, InputSummary, shown_name};
+use assay_program::{InputFile, InputSummary, StatedChecksum, shown_name};
 use assay_sandbox::SampleSheet;
 
 use super::{Expansions, expand_sheet};
 use crate::{
     Client,
-    input::names::{is_bucket_pattern, is_remote},
+    input::{
+        check_all_are_read,
+        names::{is_bucket_pattern, is_remote},
+    },
     result_folder::on_every_core,
+    submit::stated_before::check_recorded,
 };
 
 const ADVICE: &str =
@@ -46,17 +50,23 @@ pub(super) async fn fit(
     let kept: Vec<_> = dataset.files.iter().map(|file| file.name.as_str()).collect();
     let given = expand_sheet(sheet, &expansions)?;
     check_same(&given, sheet_path.parent().unwrap_or(sheet_path), &kept)?;
-    let mut pairs = Vec::from_iter(given.into_iter().zip(dataset.files.clone()));
-    pairs.retain(|(path, _)| path.is_file());
-    let check = move || on_every_core(&pairs, |(path, kept)| check_contents(path, kept));
+    let stated = sheet.checksums().clone();
+    let names = Vec::from_iter(given.iter().map(|file| file.to_string_lossy().into_owned()));
+    check_all_are_read(&stated, names.iter())?;
+    let pairs = Vec::from_iter(given.into_iter().zip(dataset.files.clone()));
+    let check = move || on_every_core(&pairs, |(path, kept)| check_contents(path, kept, stated.get(path)));
     tokio::task::spawn_blocking(check).await?.map(drop)
 }
 
 /// Another study may name its files alike, and two files may have changed names.
-fn check_contents(path: &Path, kept: &InputSummary) -> anyhow::Result<()> {
-    let file = InputFile::at(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let is_same =
-        file.bytes() == Some(kept.bytes) && (kept.sha256.is_none() || kept.sha256 == Some(file.sha256()?));
+fn check_contents(path: &Path, kept: &InputSummary, stated: Option<&StatedChecksum>) -> anyhow::Result<()> {
+    if !path.is_file() {
+        return stated.map_or(Ok(()), |stated| check_recorded(kept, stated));
+    }
+    let file =
+        InputFile::at(path).with_context(|| format!("cannot read {}", path.display()))?.held_to(stated);
+    let found = if kept.sha256.is_some() || stated.is_some() { Some(file.sha256()?) } else { None };
+    let is_same = file.bytes() == Some(kept.bytes) && (kept.sha256.is_none() || kept.sha256 == found);
     ensure!(is_same, "{} has other contents than the dataset's {}. {ADVICE}", file.name, kept.name);
     Ok(())
 }

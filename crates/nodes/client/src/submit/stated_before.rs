@@ -1,0 +1,60 @@
+//! Holding a sheet's checksums to files that the grid has read before, and does not read again.
+//!
+//! The grid records each file's SHA-256, and no MD5. So an import also notes, with its key, a hash of the checksums that it is held
+//! to. A repeated command that states the same ones has had them compared.
+
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use assay_api::notary::{Measured, RemoteFile};
+use assay_commitment::Hash;
+use assay_program::{InputSummary, StatedChecksum, shown_name};
+
+use crate::{Client, input::StatedChecksums};
+
+/// What to note with an import's key. `None` if nothing is stated.
+pub(super) fn note(found: &Measured, stated: &StatedChecksums) -> Option<Hash> {
+    let of_each = Vec::from_iter(found.files.iter().map(|file| stated_of(file, stated)));
+    (!stated.is_empty()).then(|| Hash::of_value("assay stated checksums", &of_each))
+}
+
+/// Fails unless the files of the key's job, which were `found` again, are known to have the `stated` checksums.
+pub(super) async fn check(
+    client: &Client,
+    key: &str,
+    found: &Measured,
+    stated: &StatedChecksums,
+) -> anyhow::Result<()> {
+    let Some(note) = note(found, stated) else { return Ok(()) };
+    let job = client.key_use(key).await?.context("the key's job has just been deleted; try again")?;
+    if job.input_version == Some(note) {
+        return Ok(());
+    }
+    let recorded = job.files.unwrap_or_default();
+    for (at, file) in found.files.iter().enumerate() {
+        let name = shown_name(&file.url);
+        let unlisted = InputSummary { name, ..Default::default() };
+        let recorded = recorded.get(at).filter(|it| it.name == unlisted.name).unwrap_or(&unlisted);
+        if let Some(Err(why)) = stated_of(file, stated).map(|stated| check_recorded(recorded, stated)) {
+            bail!("{why}. To read it again, run `assay job delete {}` and then this command", job.id);
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless what the grid has `recorded` of a file shows that it had the `stated` checksum.
+pub(crate) fn check_recorded(recorded: &InputSummary, stated: &StatedChecksum) -> anyhow::Result<()> {
+    let name = &recorded.name;
+    match recorded.sha256.and_then(|sha256| stated.has_sha256(sha256)) {
+        Some(true) => Ok(()),
+        Some(false) => bail!("{name} had another SHA-256 than the sheet says when the grid read it"),
+        None => bail!(
+            "the sheet's checksum of {name} cannot be compared, since the grid has recorded none of that kind. To do without it, \
+             leave its column out with --ignore-column"
+        ),
+    }
+}
+
+fn stated_of<'a>(file: &RemoteFile, stated: &'a StatedChecksums) -> Option<&'a StatedChecksum> {
+    stated.get(Path::new(&file.url))
+}
