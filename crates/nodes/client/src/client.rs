@@ -23,7 +23,7 @@ use crate::{Error, failover::Failover, known::KnownCoordinators};
 const EDIT_TRIES_MAX: usize = 100;
 
 /// Which grid to talk to, and as whom.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct ClientSettings {
     /// The coordinators' URLs.
     pub api: Vec<String>,

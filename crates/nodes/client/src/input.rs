@@ -244,16 +244,6 @@ pub(crate) fn check_all_are_read<'a>(
     }
 }
 
-/// Says that these files, which a job has read already, were not read again for the checksums that a sheet now gives them.
-pub(crate) fn warn_uncompared<'a>(progress: &ProgressBar, files: impl Iterator<Item = &'a PathBuf>) {
-    for name in files.map(|file| shown_name(&file.to_string_lossy())) {
-        warn(
-            progress,
-            &format!("{name} was not compared with the sheet's checksum this time, since it was read before"),
-        );
-    }
-}
-
 /// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
 fn advice_on_remote(name: &str) -> Option<String> {
     if name.starts_with("ftp://") {
@@ -282,7 +272,7 @@ pub(crate) fn set_length(progress: &ProgressBar, sizes: impl Iterator<Item = Opt
 
 /// Shows a warning about the input, without tearing the progress bar.
 pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
-    progress.suspend(|| eprintln!("warning: {warning}"));
+    progress.suspend(|| eprintln!("warning: {}", assay_program::without_url_secrets(warning)));
 }
 
 /// How an input is read.

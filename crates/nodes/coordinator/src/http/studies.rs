@@ -186,12 +186,15 @@ fn checked_change(ledger: &Ledger, params: &str, new: &NewSample) -> Result<Samp
             check_job(ledger, params, &new.name, job)?;
             SampleChange::Job { job, replaces: new.replaces }
         }
-        (None, Some(problem)) => {
-            check_name("a sample's problem", problem, NewSample::PROBLEM_BYTES_MAX)?;
-            SampleChange::Unsubmitted(problem.clone())
-        }
+        (None, Some(problem)) => SampleChange::Unsubmitted(problem_to_store(problem)?),
         (None, None) => SampleChange::Fields,
     })
+}
+
+/// A client words it, and one of release 0.9.0 may put a URL's secrets in.
+fn problem_to_store(problem: &str) -> Result<String, Problem> {
+    check_name("a sample's problem", problem, NewSample::PROBLEM_BYTES_MAX)?;
+    Ok(assay_program::without_url_secrets(problem))
 }
 
 /// The study that `text` names, if the caller may change it.

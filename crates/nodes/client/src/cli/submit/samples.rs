@@ -100,6 +100,9 @@ impl Submit {
         if let Some(study) = &mut study {
             study.ask(client, &mut rows).await.context("no sample was added to the study")?;
             study.note_earlier_files(session, &rows);
+        } else {
+            // A sample that meets an outage waits for it twice, to tell that it is not its own fault.
+            client.fleet().await?;
         }
 
         let counting = self.count_rows(session, &mut rows, study.as_ref().and_then(|it| it.id));
@@ -125,7 +128,10 @@ impl Submit {
             bail!(refusals.join("\n"));
         }
         if !output.json {
-            let lines: String = jobs.iter().map(|(sample, id)| format!("{sample}\t{id}\n")).collect();
+            let lines: String = jobs
+                .iter()
+                .map(|(sample, id)| format!("{}\t{id}\n", crate::cli::graphs::quoted_for_tsv(sample)))
+                .collect();
             unless_reader_left(io::stdout().write_all(lines.as_bytes()))?;
         } else if !self.wait {
             let row = |&(sample, id)| SampleJob { sample, job: Acknowledged { id } };

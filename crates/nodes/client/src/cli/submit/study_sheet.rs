@@ -238,7 +238,8 @@ impl SheetStudy {
                 Ok(Work::Done(job)) => (Some(*job), None),
                 Ok(Work::Count(..)) => (None, Some("the command was stopped before its upload".into())),
                 Err(why) => {
-                    let why = format!("{why:#}").replace(char::is_control, " ");
+                    let why = assay_program::without_url_secrets(&format!("{why:#}"))
+                        .replace(char::is_control, " ");
                     (None, Some(why[..why.floor_char_boundary(NewSample::PROBLEM_BYTES_MAX)].into()))
                 }
             };

@@ -22,7 +22,7 @@ use crate::{
     http::{
         Api, JsonReply,
         auth::{self, Submitter},
-        check_name, invalid,
+        invalid,
         lists::in_turn,
         refused,
     },
@@ -182,10 +182,7 @@ fn settled(row: SheetRow) -> Result<SettledRow, Problem> {
     let read = read_of(&row);
     let outcome = match (row.job, row.problem) {
         (Some(job), None) => Ok(RowJob { job, files: row.files, settles: row.settles, is_kept: row.is_kept }),
-        (None, Some(problem)) => {
-            check_name("a sample's problem", &problem, NewSample::PROBLEM_BYTES_MAX)?;
-            Err(problem)
-        }
+        (None, Some(problem)) => Err(super::problem_to_store(&problem)?),
         _ => return Err(invalid(format!("sample {}: give either a job or a problem", row.name))),
     };
     let fields = row.fields.into_iter().filter(|(_, field)| !field.is_empty()).collect();

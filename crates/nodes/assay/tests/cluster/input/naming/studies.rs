@@ -180,10 +180,7 @@ fn a_checksum_that_is_added_to_a_sheet_is_compared_or_else_the_sheet_fails() {
         assert!(!said.contains("not compared") && !said.contains("refused"), "{flags}: {said}");
         let said = submit("s3://lab/b.fq", &wrong, flags);
         assert!(flags.is_empty() || said.contains("but the sheet says"), "{flags}: {said}");
-        assert!(
-            said.contains("refused") || said.contains("not compared") && flags.is_empty(),
-            "{flags}: {said}"
-        );
+        assert!(said.contains("refused"), "{flags}: {said}");
     }
     assert!(
         !submit("s3://lab/b.fq", &scene.run("md5sum b.fq | cut -d' ' -f1"), "--name march")
