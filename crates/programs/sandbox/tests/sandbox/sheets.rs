@@ -64,6 +64,7 @@ fn the_sheets_of_nf_cores_pipelines_give_every_file_of_reads() {
         ("sampleID\tforwardReads\treverseReads\trun\na\t1.fq\t2.fq\tA", "a: 1.fq 2.fq"),
         ("ID\tR1\tR2\tLongFastQ\tFast5\na\t1.fq\t2.fq\tNA\tNA\nb\tNA\tNA\tl.fq\tNA", "a: 1.fq 2.fq; b: l.fq"),
         ("patient,sample,lane,fastq_1,fastq_2,bam\np,a,1,1.fq,2.fq,\np,a,2,,,a.bam", "a: 1.fq 2.fq a.bam"),
+        ("run_accession,file,submitted_md5\na,1.fq,<1>", "a: 1.fq=1"),
         ("sample,fastq,cell_count\na,1.fq,1000", "a: 1.fq"),
         (
             "group,replicate,fastq_1,fastq_2,control\na,1,1.fq,,\na,2,2.fq,,\na,2,3.fq,,",
@@ -195,14 +196,26 @@ fn rows_of_one_name_are_lanes_only_if_nothing_tells_them_apart() {
     for column in ["Lane", "runID", "run_date", "Flow cell", "library_id", "note"] {
         assert_eq!(names(read(&sheet(column, "2")).unwrap()), "a");
     }
+    for text in ["sample,file\nAnn,1.fq\nann,2.fq", "sample,file\n\u{e9},1.fq\ne\u{301},2.fq"] {
+        assert!(read(text).err().unwrap().contains("in other letters"));
+        assert_eq!(read_with(text, &[], &["sample"]).unwrap().samples().count(), 2);
+    }
     assert!(read("sample,heat\ncold,280\ncold,280").err().unwrap().contains("cannot be lanes"));
     assert!(read_with("sample,x,file\na_1,2,1.fq\na,1_2,2.fq", &[], &["sample", "x"]).is_err());
 }
 
 #[test]
 fn a_file_that_may_have_reads_is_not_passed_over() {
+    let dir = tempfile::tempdir().unwrap();
+    let [reads, table] = [("s_1_sequence.txt", "@r\nA\n+\nI\n"), ("table.txt", "1\n")].map(|(name, text)| {
+        std::fs::write(dir.path().join(name), text).unwrap();
+        dir.path().join(name).display().to_string()
+    });
     for (column, cell, is_unread) in [
         ("hifi", "missing.bam", true),
+        ("hifi", "a.bam;a.bam.pbi", true),
+        ("old", &reads, true),
+        ("old", &table, false),
         ("nanopore", "https://host/a.fasta", true),
         ("more", "https://host/a.tar.gz", true),
         ("reference", "https://host/a.fasta", false),
@@ -244,6 +257,7 @@ fn what_could_lose_reads_or_skip_a_checksum_is_refused() {
         ("sample,file\na,", "names no file"),
         ("sample,file,fastq_ftp\na,extra.fq,host/1.fq;host/2.fq", "\"fastq_ftp\" looks like input"),
         ("sample,file,mate,md5_2\na,1.fq,,<2>", "names none of the row's files"),
+        ("sample,file,sample_md5\na,1.fq,<1>", "names none of the row's files"),
         ("sample,file,raw_md5\na,1.fq,<1>", "names none of the row's files"),
         ("sample,file,md5,md5_1\na,1.fq,<1>,<2>", "contradicts"),
         ("sample,file,sha1\na,1.fq,<1>11111111", "neither an MD5 nor a SHA-256"),

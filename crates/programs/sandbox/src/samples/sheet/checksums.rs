@@ -2,7 +2,10 @@
 
 use assay_program::StatedChecksum;
 
-use super::columns::{Columns, NamedFile, ignoring};
+use super::{
+    columns::{Columns, NamedFile, ignoring},
+    formats::format_of,
+};
 
 /// A column whose name has one of these holds checksums. Only MD5 and SHA-256 can be compared.
 const WORDS: [&str; 12] = [
@@ -103,10 +106,12 @@ impl Columns {
                 Vec::from_iter(mates.get(side - 1).copied())
             }
             ("fastq", _) if at_ena.is_some() && !self.reads_from_ena() => short,
+            // The sheet's own files may be copies of either form.
+            ("submitted", _) if column("fastqmd5").is_none() && !self.reads_from_ena() => short,
             ("fastq" | "file", _) if own.is_none() && !self.reads_from_ena() => (0..files.len()).collect(),
             _ => Vec::new(),
         };
-        let is_unread = own.is_some_and(|at| self.cell(row, at).is_some())
+        let is_unread = own.is_some_and(|at| format_of(&row[at]).is_some())
             || self.is_of_ena() && OTHER_FORMS_AT_ENA.contains(&subject);
         Some(places).filter(|places| !places.is_empty() || is_unread)
     }

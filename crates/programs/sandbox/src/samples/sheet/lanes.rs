@@ -53,8 +53,8 @@ const OF_A_LANE: [&str; 44] = [
     "basecaller",
 ];
 /// Beside one of those, these words say that the column is the sample's after all, as in `patient_index`.
-const OF_A_SAMPLE: [&str; 9] =
-    ["sample", "patient", "subject", "donor", "individual", "replicate", "rep", "cell", "cells"];
+const OF_A_SAMPLE: [&str; 10] =
+    ["strategy", "sample", "patient", "subject", "donor", "individual", "replicate", "rep", "cell", "cells"];
 /// The further columns in which the runs of one sample differ at ENA.
 const OF_A_RUN_AT_ENA: [&str; 9] = [
     "experiment_",

@@ -1,8 +1,12 @@
 //! Making samples of a sheet's rows.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use assay_program::{read_saved_text, shell_word};
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
     Entry, SampleSheet, SheetOptions, beside,
@@ -27,6 +31,8 @@ struct Reader<'a> {
     fields: Vec<usize>,
     /// For each entry, the cells that its name was made of.
     names: Vec<Vec<String>>,
+    /// The samples' names by how they look, unless the user has vouched for them.
+    looks: Option<BTreeMap<String, String>>,
     sheet: SampleSheet,
 }
 
@@ -52,7 +58,8 @@ pub fn read(path: &Path, options: &SheetOptions) -> Result<SampleSheet, Pipeline
     };
     let telling_apart = (0..names.len()).filter(tells_apart).collect();
     let sheet = SampleSheet { columns: names, telling_apart, ..SampleSheet::default() };
-    let mut reader = Reader { path, columns, fields, names: Vec::new(), sheet };
+    let looks = options.sample_by.is_empty().then(BTreeMap::new);
+    let mut reader = Reader { path, columns, fields, names: Vec::new(), looks, sheet };
     for row in rows {
         reader.add(&row).map_err(|cause| reader.refusal(&row, cause))?;
     }
@@ -130,6 +137,7 @@ impl Reader<'_> {
             return Err("a sample needs a name, which cannot have tabs or line ends".into());
         }
         let Some(&place) = self.sheet.places.get(&name) else {
+            self.check_is_new(&name)?;
             let fields = vec![BTreeSet::new(); self.fields.len()];
             self.sheet.places.insert(name.clone(), self.names.len());
             self.sheet.entries.push(Entry { name, fields, ..Entry::default() });
@@ -141,12 +149,25 @@ impl Reader<'_> {
         }
         if !self.columns.has_files() {
             return Err(format!(
-                "an earlier row is also called \"{name}\", and with no files the two cannot be lanes of one sample. Give each \
+                "an earlier row is also called \"{name}\", and with no column \"file\" the two cannot be lanes. Give each \
                  row a name of its own, or name them by several columns, as with {}",
                 self.sample_by(Some("COLUMN"))
             ));
         }
         Ok(place)
+    }
+
+    /// A lane whose name was typed in another case, or saved with its accents apart, would leave its sample short of it.
+    fn check_is_new(&mut self, name: &str) -> Result<(), String> {
+        let look = String::from_iter(name.nfkc()).to_lowercase();
+        match self.looks.as_mut().and_then(|looks| looks.insert(look, name.into())) {
+            Some(other) if self.columns.has_files() => Err(format!(
+                "\"{name}\" is an earlier row's \"{other}\" in other letters. If they are one sample, write them alike. If they \
+                 are two, give {}",
+                self.sample_by(None)
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The flag that names the samples as now, and by a `further` column.

@@ -1,6 +1,8 @@
 //! Further fields that may name reads, which would be left out in silence.
 
-use std::{fs, path::Path};
+use std::{fs, io::BufRead, path::Path};
+
+use assay_program::{InputFile, text::InputContents};
 
 use super::{
     beside, checksums,
@@ -71,16 +73,39 @@ impl Columns {
         if is_misspelt && checksums::subject_of(column).is_none() || has_format(field, &FASTQ) {
             return Some(Unread::Reads);
         }
-        let found = || fs::metadata(beside(sheet, field.trim_start_matches('@')));
-        let is_like_first = format_of(first) == format_of(field)
-            && if is_remote(field) { is_remote(first) } else { found().is_ok_and(|it| !it.is_dir()) };
         let is_reference = lower == "fasta" || has_word(column, &REFERENCES);
-        let may_be_reads =
-            has_format(field, &PERHAPS_READS) && !is_reference && (is_remote(field) || found().is_ok())
-                || has_word(column, &["fastq", "fastqs", "fq", "reads"])
-                    && found().is_ok()
-                    && field.contains(char::is_alphabetic);
-        let other_format = (may_be_reads || has_format(field, &OTHER_READS)).then_some(Unread::OtherFormat);
-        if is_like_first { Some(Unread::LikeInput) } else { other_format }
+        let judge = |name: &str| {
+            let (path, format) = (beside(sheet, name.trim_start_matches('@')), format_of(name));
+            let found = fs::metadata(&path).ok();
+            let is_file = found.as_ref().is_some_and(|it| !it.is_dir());
+            if format == format_of(first) && if is_remote(name) { is_remote(first) } else { is_file } {
+                return Some(Unread::LikeInput);
+            }
+            let has_sequences = || {
+                has_format(name, &PERHAPS_READS) && (is_file || is_remote(name)) || begins_as_sequences(&path)
+            };
+            let is_folder_or_list =
+                name.starts_with('@') || has_word(column, &["fastq", "fastqs", "fq", "reads"]);
+            let may_be_reads = has_format(name, &FASTQ)
+                || has_format(name, &OTHER_READS)
+                || !is_reference && has_sequences()
+                || is_folder_or_list && found.is_some() && name.contains(char::is_alphabetic);
+            may_be_reads.then_some(Unread::OtherFormat)
+        };
+        judge(field).or_else(|| {
+            field.split(';').map(str::trim).filter(|it| *it != field && !it.is_empty()).find_map(judge)
+        })
     }
+}
+
+/// Whether this is a file of FASTA, FASTQ or BAM, whatever it is called.
+fn begins_as_sequences(path: &Path) -> bool {
+    let begins_so = || {
+        let file = InputFile::at(path).ok()?;
+        let mut contents = InputContents::open(&file).ok()?;
+        let head = contents.reader().fill_buf().ok()?;
+        Some([&b">"[..], b"@", b"BAM\x01"].iter().any(|start| head.starts_with(start)))
+    };
+    // What is read from a pipe is gone.
+    path.is_file() && begins_so() == Some(true)
 }
