@@ -129,6 +129,8 @@ pub(crate) struct AddedIn9 {
     pub study_rows: crate::study::StudyRows,
     /// See [`Ledger::version_pages`].
     pub version_pages: OrdMap<JobId, crate::VersionPages>,
+    /// See [`Ledger::former_owners`].
+    pub deleted_studies: OrdSet<(String, String)>,
 }
 
 /// The number of a ledger's format. A new ledger that replays no log is in the newest.

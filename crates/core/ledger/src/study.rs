@@ -252,6 +252,12 @@ impl Ledger {
         self.added_in_8.studies.all.values()
     }
 
+    /// The submitters who have deleted a study of this name, since format 9.
+    pub fn former_owners<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a str> {
+        let from_here = self.added_in_9.deleted_studies.range((name.to_owned(), String::new())..);
+        from_here.take_while(move |(of, _)| of == name).map(|(_, owner)| owner.as_str())
+    }
+
     /// The study in which this job is or was a sample, and the sample's name.
     pub fn sample_of(&self, job: JobId) -> Option<(&Study, &str)> {
         let (study, place) = self.studies_of(job).next()?;
@@ -355,6 +361,7 @@ impl Ledger {
             Vec::from_iter(study.jobs().filter(|&job| studies.places.remove(&(job, id)).is_some()));
         if self.format() >= 9 {
             self.added_in_9.study_rows.remove(&id);
+            self.added_in_9.deleted_studies.insert((study.name.clone(), study.owner.clone()));
             let listed = OrdSet::<JobId>::from_iter(jobs.iter().copied());
             jobs.extend(self.made_for(&study).filter(|job| !listed.contains(job)));
         }

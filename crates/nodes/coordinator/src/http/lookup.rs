@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use assay_api::{Cause, Problem};
 use assay_dataflow::JobId;
-use assay_ledger::{Job, Ledger};
+use assay_ledger::{Ending, Job, Ledger};
 
 /// Fewer digits are more likely a slip, or a name that no job has.
 const DIGITS_MIN: usize = 4;
@@ -18,11 +18,11 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     if let Some(id) = JobId::parse_whole(text) {
         return ledger.job(id).ok_or_else(|| no_job(text));
     }
-    let mut fitting: Vec<_> = named(ledger, text).collect();
-    // A sample may have had jobs that never entered its study: before the upgrade, or from a command that was overtaken.
+    let mut fitting: Vec<_> = named(ledger, text, |_| false).collect();
+    // A sheet that failed, or was interrupted, may have left a job with its sample's name, which has no result to be meant for.
     if let Some(&sample) = fitting.iter().find(|job| ledger.sample_of(job.id).is_some()) {
         fitting.retain(|job| {
-            job.number >= sample.number
+            !matches!(job.ending, Some(Ending::Failed { .. }))
                 || ledger.owner(job.id) != ledger.owner(sample.id)
                 || ledger.sample_of(job.id).is_some()
         });
@@ -37,13 +37,14 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     only(&fitting, text, DIGITS_MIN)
 }
 
-/// The job to cancel, delete, publish or unpublish. A name means only a job of the caller's own, even to an operator.
+/// The job to cancel, delete, publish or unpublish. A name means only a job of the caller's own, even to an operator. It still fits a
+/// sample's earlier version that it has published, whose page may be what is meant.
 pub fn find_to_change<'a>(ledger: &'a Ledger, caller: &str, text: &str) -> Result<&'a Job, Problem> {
     if JobId::parse_whole(text).is_some() {
         return find(ledger, text);
     }
-    let (own, others): (Vec<_>, Vec<_>) =
-        named(ledger, text).partition(|job| ledger.owner(job.id) == Some(caller));
+    let (own, others): (Vec<_>, Vec<_>) = named(ledger, text, |job| job.publication.is_some())
+        .partition(|job| ledger.owner(job.id) == Some(caller));
     if own.is_empty() && !others.is_empty() {
         return Err(Cause::Forbidden.because(format!(
             "you have no job named \"{text}\", and another submitter's must be given by its id; see `assay job list`"
@@ -55,11 +56,12 @@ pub fn find_to_change<'a>(ledger: &'a Ledger, caller: &str, text: &str) -> Resul
 }
 
 /// Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get somebody else's
-/// result from the day on which its own expires. A sample's name means its newest version.
-fn named<'a>(ledger: &'a Ledger, text: &str) -> impl Iterator<Item = &'a Job> {
-    let all = || {
-        ledger.jobs().filter(move |job| job.name.as_deref() == Some(text) && !ledger.is_superseded(job.id))
+/// result from the day on which its own expires. A sample's name means its newest version, and any other that `still_fits`.
+fn named<'a>(ledger: &'a Ledger, text: &str, still_fits: fn(&Job) -> bool) -> impl Iterator<Item = &'a Job> {
+    let fits = move |job: &&Job| {
+        job.name.as_deref() == Some(text) && (!ledger.is_superseded(job.id) || still_fits(job))
     };
+    let all = move || ledger.jobs().filter(fits);
     let in_use_by: BTreeSet<_> =
         all().filter(|job| !job.is_deleted).map(|job| ledger.owner(job.id)).collect();
     all().filter(move |job| !(job.is_deleted && in_use_by.contains(&ledger.owner(job.id))))

@@ -33,6 +33,9 @@ use crate::shared::{Shared, unix_time};
 /// The k-mer job's take under a hundred.
 const PARAMS_BYTES_MAX: usize = 1024;
 
+/// Clients take this off a study's name, so a name that began with it would mean another study.
+const PREFIX: &str = "study:";
+
 /// List every study, oldest first.
 #[utoipa::path(get, path = "/v1/studies", tag = "studies", operation_id = "list_studies",
     responses((status = OK, body = Vec<StudySummary>)))]
@@ -96,6 +99,9 @@ pub async fn open(
         return Err(invalid(
             "a study's name must not be only dots, look like an id, or end in @ and a number",
         ));
+    }
+    if let Some(bare) = name.strip_prefix(PREFIX) {
+        return Err(invalid(format!("a study's name must not begin with \"{PREFIX}\"; give --name {bare}")));
     }
     let (id, owner, params) = (JobId(rand::random()), submitter.name.clone(), checked_params(&params)?);
     match order(&shared, &submitter, StudyAction::Open { id, owner, name, params, at: unix_time() }).await? {
@@ -231,7 +237,8 @@ fn split_version(text: &str) -> Option<(&str, u32)> {
     Some((name, version.parse().ok()?))
 }
 
-/// A name means the caller's own study. To a reader it may also mean the only one of that name.
+/// A name means the caller's own study. To a reader it may also mean the only one of that name, unless another submitter has had one.
+/// Otherwise a script would get somebody else's counts from the day on which its own study is deleted.
 fn named<'a>(
     ledger: &'a Ledger,
     caller: &str,
@@ -242,15 +249,21 @@ fn named<'a>(
         return Ok(ledger.study(id));
     }
     let fitting = Vec::from_iter(ledger.studies().filter(|study| study.name == text));
+    // Release 0.9.0 allowed such a name.
+    let has_prefixed_name =
+        |study: &Study| study.owner == caller && study.name.strip_prefix(PREFIX) == Some(text);
     match (fitting.iter().find(|study| study.owner == caller), &fitting[..]) {
+        (Some(_), _) if to_change && ledger.studies().any(has_prefixed_name) => Err(invalid(format!(
+            "you have the studies \"{text}\" and \"{PREFIX}{text}\"; give an id from `assay study list`"
+        ))),
         (Some(own), _) => Ok(Some(own)),
         (None, []) => Ok(None),
         (None, _) if to_change => Err(Cause::Forbidden.because(format!(
             "you have no study named \"{text}\", and another submitter's must be given by its id; see `assay study list`"
         ))),
-        (None, [only]) => Ok(Some(only)),
+        (None, [only]) if ledger.former_owners(text).all(|owner| owner == only.owner) => Ok(Some(only)),
         (None, _) => {
-            Err(invalid(format!("several submitters have a study \"{text}\"; give an id from `assay study list`")))
+            Err(invalid(format!("several submitters have or had a study \"{text}\"; give an id from `assay study list`")))
         }
     }
 }

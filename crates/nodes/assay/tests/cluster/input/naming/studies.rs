@@ -2,6 +2,7 @@
 
 mod changes;
 mod lanes;
+mod names;
 
 use serde_json::Value;
 
