@@ -28,7 +28,7 @@ The times are of one run each, on a busy machine, from the submission to the end
 | Count every full disk under the old rules | Not run | Not run. By its back-offs, 300 s | Those rules stop the seal while they wait for the notary's run, which needs more room. A disk that was honestly full for four minutes would then have held up jobs that fit. |
 | The limit alone | Not run | Not run | It misses a disk that has less room than the limit. The false shard is such a case: its limit is 720 MB, on disks of 600. |
 | Both, checking the reducer first and its members after six further failures | 25 s | 262 s | The back-off had reached 30 s by the members' turn. |
-| **Both, with each failure counting against all that was read** | TABLE_S s | SHARD_S s | |
+| **Both, with each failure counting against all that was read** | 29 s | 53 s | |
 
 The factor of 16 comes from arithmetic, and was not tuned: sorting the ends of an honest shard's paths takes up to about 8 times the shard, and sorting a reducer's k-mers up to about 18 times its input if all are in one bucket. Both happen only when a bucket exceeds the task's memory.
 The lies needed 20, 140 and 200 times.

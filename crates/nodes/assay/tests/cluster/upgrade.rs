@@ -131,7 +131,7 @@ fn a_new_client_submits_the_new_kernel_once_the_hosts_and_half_of_the_workers_ha
 
 #[test]
 fn a_study_of_the_previous_release_grows_after_the_upgrade() {
-    let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 2", "100K");
+    let mut grid = Upgrade::of(LAST, "--coordinators 1 --notaries 1 --workers 2", "100K");
     let (lane, other) = (Reads::new("100K", 2), Reads::new("100K", 3));
     let (sheet, first) = (grid.cluster.dir().join("sheet.csv"), grid.reads.file.clone());
     let list = |rows: &[(&str, &Path)]| {
