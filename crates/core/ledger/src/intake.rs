@@ -194,8 +194,9 @@ impl Ledger {
         self.check_quota(&dataset.owner, bytes - dataset.bytes)?;
         job.saved_bytes = self.saved_of_listed(id, &own_parts, &open.includes);
         let savings = self.savings(id).narrowed_to(&own_parts);
-        let own_files =
-            job.acknowledge(submission, included.flat_map(|it| it.files.iter().cloned()).collect());
+        let mut included_files = Vec::from_iter(included.flat_map(|it| it.files.iter().cloned()));
+        InputSummary::shrink_samples(&mut included_files, self.room_for_samples(&dataset.owner));
+        let own_files = job.acknowledge(submission, included_files);
         let mut input =
             ClosedInput { includes: open.includes.clone(), ..job.own_input(own_parts, own_files) };
         // Any job's input is kept if it fails for room.

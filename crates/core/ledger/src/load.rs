@@ -7,7 +7,7 @@
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
-use assay_program::InputSummary;
+use assay_program::{InputSummary, ReadSample};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClosedInput, Job, Ledger, Refusal, Upload};
@@ -140,7 +140,10 @@ impl Load {
 }
 
 fn list_bytes(files: &[InputSummary], parts: usize) -> u64 {
-    let file_bytes = |file: &InputSummary| file.name.len() + FILE_BYTES + size_of_val(&file.fingerprints[..]);
+    let file_bytes = |file: &InputSummary| {
+        let samples: usize = file.samples.iter().map(ReadSample::bytes).sum();
+        file.name.len() + FILE_BYTES + size_of_val(&file.fingerprints[..]) + samples
+    };
     (files.iter().map(file_bytes).sum::<usize>() + parts * size_of::<PieceRef>()) as u64
 }
 
@@ -148,6 +151,16 @@ impl Ledger {
     /// The [`Resource::Tasks`] of all uploads and jobs.
     pub fn unfinished_tasks(&self) -> u64 {
         self.datasets.total().load.0[Resource::Tasks as usize]
+    }
+
+    /// What the samples of the reads of one more job of `owner` may take. They get smaller as its lists, or the grid's, near half of their
+    /// bound, and so never have a job refused.
+    pub fn room_for_samples(&self, owner: &str) -> usize {
+        let Bounds { submitter, grid, .. } = Resource::ListBytes.bounds();
+        let spare = |bound: u64, load: Load| (bound / 2).saturating_sub(load.0[Resource::ListBytes as usize]);
+        let spare =
+            spare(submitter, self.datasets.of_owner(owner).load).min(spare(grid, self.datasets.total().load));
+        if self.format() < 9 { 0 } else { ReadSample::STORED_BYTES_MAX.min(spare as usize / 8) }
     }
 
     /// Whether a dataset's load may go from `before` to `load`. Only what grows is checked, so an upload that was accepted can always

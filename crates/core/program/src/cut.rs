@@ -30,7 +30,7 @@ use self::{
     parts::Leftovers,
     slices::{FileSlice, Slices},
 };
-use crate::{CutError, DECODERS_MAX, InputFile, InputSummary, Sha256, text::InputContents};
+use crate::{CutError, DECODERS_MAX, InputFile, InputSummary, ReadSample, Sha256, text::InputContents};
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
@@ -234,7 +234,10 @@ impl<E: Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + S
         let mut parts = PartWriter::of_slice(slice.number, self.cutting, is_pipe, self.emit);
         if let Some(contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
             let read = contents.read_each(|contents| (self.encode)(contents, &mut parts))?;
-            self.summaries.lock().unwrap()[slice.file].add(&read);
+            let summaries = &mut *self.summaries.lock().unwrap();
+            let room = ReadSample::JUDGED_BYTES_MAX / summaries.len();
+            summaries[slice.file].add(&read);
+            InputSummary::shrink_samples(&mut summaries[slice.file..=slice.file], room);
         }
         if is_pipe { parts.flush() } else { self.leftovers.add(slice, parts, self.emit) }
             .map_err(CutError::Emit)

@@ -14,7 +14,7 @@ use twox_hash::{
     xxhash3_128::{DEFAULT_SECRET_LENGTH, RawHasher, SecretBuffer},
 };
 
-use crate::text::Line;
+use crate::{ReadSample, sample::Sampler, text::Line};
 
 /// Stands for the unpacked records of one file, before any masking or trimming.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl Fingerprint {
     }
 }
 
-/// Works out a [`Fingerprint`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
+/// Works out a [`Fingerprint`], and a [`ReadSample`]. A read is hashed as its two or four lines with an LF between each two, and none at the end.
 /// Of FASTQ, only what survives a conversion to BAM and back counts: the first line is cut to the read's name, and the third to a bare `+`.
 #[derive(Default)]
 pub struct Fingerprinter {
@@ -39,6 +39,8 @@ pub struct Fingerprinter {
     header: Vec<u8>,
     /// A copy of the last read whose lines had to be cut.
     shortened: Vec<u8>,
+    /// `None` until a read has come.
+    sampler: Option<Sampler>,
 }
 
 /// BAM allows 254.
@@ -63,6 +65,11 @@ impl Fingerprinter {
     #[inline(always)]
     pub(crate) fn add_read(&mut self, text: &[u8], header_bytes: usize, separator: Option<Range<usize>>) {
         let name = name(&text[..header_bytes]);
+        let (bases, qualities) = match &separator {
+            Some(line) => (&text[header_bytes + 1..line.start - 1], &text[line.end + 1..text.len() - 1]),
+            None => (&text[header_bytes + 1..text.len() - 1], &[][..]),
+        };
+        self.sampler.get_or_insert_default().add_read(name, bases, qualities);
         let after_plus = separator.map_or(text.len()..text.len(), |line| line.start + 1..line.end);
         let kept = if name.len() == header_bytes && after_plus.is_empty() {
             text
@@ -82,6 +89,7 @@ impl Fingerprinter {
             return self.header.extend(text.iter().take(NAME_BYTES_MAX - self.header.len()));
         }
         self.end_header();
+        self.sampler.get_or_insert_default().update_line(line, text);
         let (hasher, at) = self.open_record();
         let ends = &b"\n\n\n"[std::mem::replace(at, line as usize)..line as usize];
         hasher.write(ends);
@@ -93,7 +101,11 @@ impl Fingerprinter {
     }
 
     fn end_header(&mut self) {
+        if self.header.is_empty() {
+            return;
+        }
         let mut header = std::mem::take(&mut self.header);
+        self.sampler.get_or_insert_default().update_line(Line::Header, name(&header));
         self.update(name(&header));
         header.clear();
         self.header = header;
@@ -114,6 +126,7 @@ impl Fingerprinter {
         self.end_header();
         if let Some((hasher, _)) = self.open.take() {
             self.add(hasher.finish_128());
+            self.sampler.iter_mut().for_each(Sampler::end_record);
         }
     }
 
@@ -122,9 +135,9 @@ impl Fingerprinter {
         self.sum = Some(Fingerprint(self.sum.map_or(ContentSum(0), |sum| sum.0) + ContentSum(hash)));
     }
 
-    /// `None` if there were no records.
-    pub(crate) fn finish(mut self) -> Option<Fingerprint> {
+    /// Neither is there if there were no records, and only reads have a sample.
+    pub(crate) fn finish(mut self) -> (Option<Fingerprint>, Option<ReadSample>) {
         self.end_record();
-        self.sum
+        (self.sum, self.sampler.map(Sampler::finish))
     }
 }

@@ -1,83 +1,203 @@
 //! The one rule by which two inputs are found to have the same records.
 
-use std::{collections::BTreeMap, ffi::OsString, ops::Deref};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
 
-use crate::{Fingerprint, InputSummary, Sha256, stem_and_ending};
+use crate::{Fingerprint, InputSummary, ReadSample, Sha256, sample::SHARED_MIN};
+
+/// A key of a sample that more files have than this is no sign of a copy, but of numbered reads. It keeps a look-up's time bounded.
+const HOLDERS_MAX: usize = 4;
+/// A new sample is compared with at most this many others, which have the most of its keys.
+const COMPARED_MAX: usize = 16;
+/// Once the index has this many keys, from 3,000 files, only the lowest eighth of each further sample is looked up and added.
+const WHOLE_SAMPLES_KEYS_MAX: usize = 1 << 20;
 
 /// The files that have been read so far, each under the number of its group, such as a result, a dataset or a source.
 ///
-/// Two are the same if they share a fingerprint. Two neighbours' fingerprints together count as one more, so that a BAM is known
-/// beside its pair of FASTQ files. Names count only where one of the two has none. Then they are the same if they share a
-/// checksum; if they have as many records, and names that differ only in a compressor's ending; or if they have no kind of hash in
-/// common, and an equal name, size and number of records. A file with no records repeats nothing.
-///
-/// `F` is any pointer to an [`InputSummary`].
+/// Each member of an archive counts as a file. A file with no records repeats nothing. Adding one takes a time that hardly grows with
+/// their number. `F` is any pointer to an [`InputSummary`].
 pub struct SeenFiles<F> {
-    marks: BTreeMap<Mark, InGroup<F>>,
-    by_stem: BTreeMap<(OsString, u64), Packings<F>>,
+    members: Vec<Member<F>>,
+    /// The place of the first member that has each.
+    marks: BTreeMap<Mark, u32>,
+    /// Each key of a sample, with the places of the first members that have it.
+    sampled: BTreeSet<(u64, u32)>,
     last: Option<Fingerprint>,
 }
 
-/// Files of one stem and number of records, by their compressor's ending, and by whether they lack fingerprints.
-type Packings<F> = BTreeMap<(OsString, bool), InGroup<F>>;
+/// An earlier file that a new one repeats.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Repeat<F> {
+    /// The number under which it was added.
+    pub group: usize,
+    /// That file.
+    pub file: F,
+    /// What shows it.
+    pub evidence: Evidence,
+}
 
-/// A group's number, and one of its files.
-type InGroup<F> = (usize, F);
+/// What shows that a file repeats another, from the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    /// They have one fingerprint or checksum, or one has exactly the records of the other and of some more files.
+    SameRecords,
+    /// Their [samples](ReadSample) have reads in common.
+    SharedReads,
+    /// They have as many records, and one has no fingerprint that could tell them apart.
+    EqualCounts,
+}
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+impl Evidence {
+    /// What to say of the two files.
+    pub fn describe(self, one: &str, other: &str) -> String {
+        match self {
+            Self::SameRecords => {
+                format!("{one} and {other} have reads in common, so one file is given more than once")
+            }
+            Self::SharedReads => format!(
+                "{one} and {other} have reads in common, as a trimmed, filtered or joined copy would, so some input is given more than once"
+            ),
+            Self::EqualCounts => format!(
+                "{one} and {other} have as many reads, and too little was recorded of one to tell them apart, so it may be that one file \
+                 is given more than once"
+            ),
+        }
+    }
+}
+
+/// A file, or one that is within it.
+struct Member<F> {
+    group: usize,
+    file: F,
+    /// Its place among the file's fingerprints and samples.
+    at: usize,
+    /// The sum of the fingerprints of the members that seem to be parts of it.
+    parts: Option<Fingerprint>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
     Fingerprint(Fingerprint),
     Checksum(Sha256),
-    /// A name, a size and a number of records, and the kinds of hash that the file has.
-    Label(String, u64, u64, u8),
+    /// A number of records, and whether the file lacks fingerprints.
+    Count(u64, bool),
+}
+
+impl<F: Deref<Target = InputSummary> + Clone> Member<F> {
+    fn all_of(group: usize, file: F) -> impl Iterator<Item = Self> {
+        let members = if file.records == 0 { 0 } else { file.fingerprints.len().max(1) };
+        (0..members).map(move |at| Self { group, file: file.clone(), at, parts: None })
+    }
+
+    fn fingerprint(&self) -> Option<Fingerprint> {
+        self.file.fingerprints.get(self.at).copied()
+    }
+
+    fn sample(&self) -> Option<&ReadSample> {
+        self.file.samples.get(self.at)
+    }
+
+    /// Notes that `part` may be one of its parts. Returns whether they now add up to it.
+    fn is_completed_by(&mut self, part: &Self) -> bool {
+        let is_part =
+            part.sample().zip(self.sample()).is_some_and(|(part, whole)| part.may_be_part_of(whole));
+        let Some(part) = part.fingerprint().filter(|_| is_part) else { return false };
+        self.parts = Some(self.parts.map_or(part, |sum| sum.plus(part)));
+        self.parts == self.fingerprint()
+    }
 }
 
 impl<F> Default for SeenFiles<F> {
     fn default() -> Self {
-        Self { marks: BTreeMap::new(), by_stem: BTreeMap::new(), last: None }
+        Self { members: Vec::new(), marks: BTreeMap::new(), sampled: BTreeSet::new(), last: None }
     }
 }
 
 impl<F: Deref<Target = InputSummary> + Clone> SeenFiles<F> {
-    /// Notes a file of this group. Returns a file of another group that has its records, with that group.
-    pub fn add(&mut self, group: usize, file: F) -> Option<InGroup<F>> {
-        if file.records == 0 {
-            return None;
-        }
-        let kinds = u8::from(file.sha256.is_some()) | u8::from(!file.fingerprints.is_empty()) << 1;
-        let label = |kinds| Mark::Label(file.name.clone(), file.bytes, file.records, kinds);
-        let pairs: Vec<_> =
-            file.fingerprints.iter().filter_map(|&it| Some(self.last.replace(it)?.plus(it))).collect();
-        let hashes = || {
-            let fingerprints = file.fingerprints.iter().chain(&pairs).copied();
-            fingerprints.map(Mark::Fingerprint).chain(file.sha256.map(Mark::Checksum))
-        };
-        let repeated = hashes()
-            .chain((0..4).filter(|other| other & kinds == 0).map(label))
-            .find_map(|mark| self.marks.get(&mark).filter(|(first, _)| *first != group).cloned());
-        for mark in hashes().chain([label(kinds)]) {
-            self.marks.entry(mark).or_insert((group, file.clone()));
-        }
-        repeated.or(self.add_by_stem(group, file))
+    /// Notes a file of this group. Returns the file of another group that it most surely repeats.
+    pub fn add(&mut self, group: usize, file: F) -> Option<Repeat<F>> {
+        Member::all_of(group, file).filter_map(|member| self.judge(member, true)).min_by_key(|it| it.evidence)
     }
 
-    /// Unequal checksums say nothing of a copy that is packed otherwise.
-    fn add_by_stem(&mut self, group: usize, file: F) -> Option<InGroup<F>> {
-        let ((stem, ending), is_unknown) = (stem_and_ending(&file.name), file.lacks_fingerprints());
-        let packings = self.by_stem.entry((stem.into(), file.records)).or_default();
-        packings.entry((ending.into(), is_unknown)).or_insert((group, file.clone()));
-        packings.iter().find_map(|((other, is_other_unknown), copy)| {
-            (other != ending && (is_unknown || *is_other_unknown) && copy.0 != group).then(|| copy.clone())
-        })
+    /// Likewise, but later files are not compared with this one.
+    pub fn find(&mut self, group: usize, file: F) -> Option<Repeat<F>> {
+        Member::all_of(group, file)
+            .filter_map(|member| self.judge(member, false))
+            .min_by_key(|it| it.evidence)
+    }
+
+    fn judge(&mut self, mut new: Member<F>, is_kept: bool) -> Option<Repeat<F>> {
+        let found = [self.by_marks(&new, is_kept), self.by_sample(&mut new, is_kept)];
+        self.members.extend(is_kept.then_some(new));
+        let (evidence, at) = found.into_iter().flatten().min()?;
+        let Member { group, file, .. } = &self.members[at as usize];
+        Some(Repeat { group: *group, file: file.clone(), evidence })
+    }
+
+    fn by_marks(&mut self, new: &Member<F>, is_kept: bool) -> Option<(Evidence, u32)> {
+        // Receipts have no samples, nor has what 0.9.0 stored. There a BAM is known only by the sum of two neighbours, its mates.
+        let mates = new.fingerprint().and_then(|it| Some(self.last.replace(it)?.plus(it)));
+        let fingerprints = [new.fingerprint(), mates].into_iter().flatten().map(Mark::Fingerprint);
+        let hashes = fingerprints.chain(new.file.sha256.filter(|_| new.at == 0).map(Mark::Checksum));
+        let (records, is_unknown) = (new.file.records, new.file.lacks_fingerprints());
+        let doubts = [true, !is_unknown].map(|it| (Evidence::EqualCounts, Mark::Count(records, it)));
+        let found = hashes.clone().map(|mark| (Evidence::SameRecords, mark)).chain(doubts).find_map(
+            |(evidence, mark)| {
+                let &at = self.marks.get(&mark)?;
+                (self.members[at as usize].group != new.group).then_some((evidence, at))
+            },
+        );
+        for mark in hashes.chain([Mark::Count(records, is_unknown)]).filter(|_| is_kept) {
+            self.marks.entry(mark).or_insert(self.members.len() as u32);
+        }
+        found
+    }
+
+    fn by_sample(&mut self, new: &mut Member<F>, is_kept: bool) -> Option<(Evidence, u32)> {
+        let (place, mut shared) = (self.members.len() as u32, BTreeMap::<u32, usize>::new());
+        let divisor = if self.sampled.len() < WHOLE_SAMPLES_KEYS_MAX { 1 } else { 8 };
+        for (key, weight) in new.sample()?.keys(divisor) {
+            let holders = self.sampled.range((key, 0)..(key, place));
+            if holders.inspect(|(_, at)| *shared.entry(*at).or_default() += weight).count() < HOLDERS_MAX
+                && is_kept
+            {
+                self.sampled.insert((key, place));
+            }
+        }
+        let mut shared = Vec::from_iter(shared);
+        shared.retain(|&(at, _)| self.members[at as usize].group != new.group);
+        shared.sort_by_key(|&(_, weight)| Reverse(weight));
+        let judge = |(rank, (at, weight)): (usize, (u32, usize))| {
+            let old = &mut self.members[at as usize];
+            if old.is_completed_by(new) || new.is_completed_by(old) {
+                return Some((Evidence::SameRecords, at));
+            }
+            let is_candidate = rank < COMPARED_MAX && weight >= SHARED_MIN;
+            (is_candidate && old.sample()?.shares_reads_with(new.sample()?))
+                .then_some((Evidence::SharedReads, at))
+        };
+        shared.into_iter().enumerate().filter_map(judge).min()
     }
 }
 
 impl<'a> SeenFiles<&'a InputSummary> {
-    /// A file that is in two of `groups`, and the places of those.
+    /// The first file that repeats one of another of `groups`, and the place of its own.
     pub fn shared_by(
         groups: impl IntoIterator<Item = &'a [InputSummary]>,
-    ) -> Option<(&'a InputSummary, [usize; 2])> {
+    ) -> Option<(&'a InputSummary, usize, Repeat<&'a InputSummary>)> {
         let (mut seen, mut groups) = (Self::default(), groups.into_iter().enumerate());
-        groups.find_map(|(at, files)| files.iter().find_map(|file| Some((file, [seen.add(at, file)?.0, at]))))
+        groups.find_map(|(at, files)| files.iter().find_map(|file| Some((file, at, seen.add(at, file)?))))
+    }
+
+    /// What shows that the members of an archive repeat one another, if they do.
+    pub fn within(archive: &'a InputSummary) -> Option<Evidence> {
+        let mut seen = Self::default();
+        let mut members = Member::all_of(0, archive).filter(|_| archive.fingerprints.len() > 1);
+        members
+            .find_map(|member| seen.judge(Member { group: member.at, ..member }, true))
+            .map(|it| it.evidence)
     }
 }

@@ -3,7 +3,7 @@
 use assay_dataflow::ContentSum;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Fingerprint, Fingerprinter, InputFile, Sha256, shown_name};
+use crate::{Fingerprint, Fingerprinter, InputFile, ReadSample, Sha256, shown_name};
 
 /// What was read of one file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct InputSummary {
     /// format before 8.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fingerprints: Vec<Fingerprint>,
+    /// One for each fingerprint, or none. Only a k-mer job's files have them, from format 9 on, and never in a receipt.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub samples: Vec<ReadSample>,
     /// What the parts must add up to, if the program [sums them](crate::Seal::contents_of). It depends on how the file was cut, so only
     /// the machine that did that has it.
     #[serde(skip)]
@@ -38,9 +41,21 @@ impl InputSummary {
         Self { name: shown_name(&self.name), ..self.clone() }
     }
 
-    /// The same, with the fingerprint of all that was read.
+    /// The same, with the fingerprint and the sample of all that was read.
     pub fn fingerprinted(self, read: Fingerprinter) -> Self {
-        Self { fingerprints: Vec::from_iter(read.finish()), ..self }
+        let (fingerprint, sample) = read.finish();
+        Self { fingerprints: Vec::from_iter(fingerprint), samples: Vec::from_iter(sample), ..self }
+    }
+
+    /// Makes the samples of these files fit in `bytes` together. If that leaves too little of each, they are dropped.
+    pub fn shrink_samples(files: &mut [Self], bytes: usize) {
+        let each = bytes / files.iter().map(|file| file.samples.len()).sum::<usize>().max(1);
+        for file in files {
+            if each < ReadSample::BYTES_MIN || file.samples.len() != file.fingerprints.len() {
+                file.samples = Vec::new();
+            }
+            file.samples.iter_mut().for_each(|sample| sample.shrink_to(each));
+        }
     }
 
     /// Whether it has records, but no fingerprint of them.
@@ -61,6 +76,11 @@ impl InputSummary {
             (true, _) => self.fingerprints.clear(),
             (false, Some(sum)) => *sum = other.fingerprints.iter().copied().fold(*sum, Fingerprint::plus),
             (false, None) => self.fingerprints.clone_from(&other.fingerprints),
+        }
+        match self.samples.first_mut() {
+            _ if self.fingerprints.is_empty() => self.samples.clear(),
+            Some(sample) => other.samples.iter().for_each(|other| sample.add(other)),
+            None => self.samples.clone_from(&other.samples),
         }
         self.bytes += other.bytes;
         self.records += other.records;
@@ -85,6 +105,7 @@ enum Digests {
     None,
     Some(Sha256),
     WithFingerprints(Option<Sha256>, Vec<Fingerprint>),
+    WithSamples(Option<Sha256>, Vec<Fingerprint>, Vec<ReadSample>),
 }
 
 impl Serialize for InputSummary {
@@ -92,8 +113,10 @@ impl Serialize for InputSummary {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        let Self { name, bytes, records, sha256, fingerprints, .. } = self.clone();
-        let sha256 = if fingerprints.is_empty() {
+        let Self { name, bytes, records, sha256, fingerprints, samples, .. } = self.clone();
+        let sha256 = if !samples.is_empty() {
+            Digests::WithSamples(sha256, fingerprints, samples)
+        } else if fingerprints.is_empty() {
             sha256.map_or(Digests::None, Digests::Some)
         } else {
             Digests::WithFingerprints(sha256, fingerprints)
@@ -108,11 +131,12 @@ impl<'de> Deserialize<'de> for InputSummary {
             return Self::deserialize(from);
         }
         let Stored { name, bytes, records, sha256 } = Stored::deserialize(from)?;
-        let (sha256, fingerprints) = match sha256 {
-            Digests::None => (None, Vec::new()),
-            Digests::Some(sha256) => (Some(sha256), Vec::new()),
-            Digests::WithFingerprints(sha256, fingerprints) => (sha256, fingerprints),
+        let (sha256, fingerprints, samples) = match sha256 {
+            Digests::None => (None, Vec::new(), Vec::new()),
+            Digests::Some(sha256) => (Some(sha256), Vec::new(), Vec::new()),
+            Digests::WithFingerprints(sha256, fingerprints) => (sha256, fingerprints, Vec::new()),
+            Digests::WithSamples(sha256, fingerprints, samples) => (sha256, fingerprints, samples),
         };
-        Ok(Self { name, bytes, records, sha256, fingerprints, ..Self::default() })
+        Ok(Self { name, bytes, records, sha256, fingerprints, samples, ..Self::default() })
     }
 }

@@ -263,7 +263,11 @@ fn a_sum_of_results_that_share_reads_needs_to_be_allowed() {
     }
     assert_eq!(
         shell.run("result merge --allow-repeats --out twice spring summer").1,
-        shell.run("reference --k 11 --min-count 1 --out all reads.fa june.fa renamed.fa july.fa").1
+        shell
+            .run(
+                "reference --k 11 --min-count 1 --allow-repeats --out all reads.fa june.fa renamed.fa july.fa"
+            )
+            .1
     );
 }
 

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use assay_api::{RECEIPT_FILE, RemainingRisk};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::{JobId, ResultFile};
-use assay_program::{InputSummary, SeenFiles, without_folders};
+use assay_program::{Evidence, InputSummary, ReadSample, SeenFiles, without_folders};
 use assay_tidewater::{Machine, MergeRule, Params, Trimming};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -102,7 +102,8 @@ impl Origin {
     }
 
     /// `dir` holds the result's files, and nothing else.
-    pub fn write(dir: &Path, root: Hash, ancestry: Ancestry) -> anyhow::Result<()> {
+    pub fn write(dir: &Path, root: Hash, mut ancestry: Ancestry) -> anyhow::Result<()> {
+        InputSummary::shrink_samples(&mut ancestry.inputs, ReadSample::STORED_BYTES_MAX);
         let mut entries = WalkDir::new(dir).sort_by_file_name().into_iter().collect::<Result<Vec<_>, _>>()?;
         entries.retain(|entry| entry.file_type().is_file());
         let files = on_every_core(&entries, |entry| {
@@ -192,8 +193,14 @@ fn check_reads_are_distinct(inputs: &[MergeInput]) -> anyhow::Result<()> {
             }
         }
     }
-    if let Some((file, places)) = SeenFiles::shared_by(inputs.iter().map(MergeInput::files)) {
-        return refuse(places, file.shown().name);
+    if let Some((file, at, repeat)) = SeenFiles::shared_by(inputs.iter().map(MergeInput::files)) {
+        if repeat.evidence == Evidence::SameRecords {
+            return refuse([repeat.group, at], file.shown().name);
+        }
+        let named =
+            |file: &InputSummary, at: usize| format!("{} of {}", file.shown().name, inputs[at].parent.name);
+        let why = repeat.evidence.describe(&named(repeat.file, repeat.group), &named(file, at));
+        bail!("{why}. {}", crate::repeats::ADVICE);
     }
     let adds_counts = inputs.iter().filter(|input| !input.is_empty).count() > 1;
     match inputs.iter().find(|input| adds_counts && input.has_unnamed_files()) {

@@ -1,4 +1,4 @@
-//! A file that is given twice would be counted twice. Overlapping patterns do that unnoticed, so it is refused unless
+//! Reads that are given twice would be counted twice. Overlapping patterns do that unnoticed, so it is refused unless
 //! the user says that it is meant.
 //!
 //! One file that is named twice is found before anything is uploaded. Any other repeat is found once it has been read, by
@@ -10,14 +10,11 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use assay_api::{DatasetContents, notary::Measured};
-use assay_program::{InputFile, InputSummary, SeenFiles};
-use indicatif::ProgressBar;
+use assay_api::{DatasetContents, Upload, notary::Measured};
+use assay_dataflow::JobId;
+use assay_program::{Evidence, InputSummary, Repeat, SeenFiles};
 
-use crate::{
-    LocalFile,
-    input::{names, warn},
-};
+use crate::{LocalFile, input::names};
 
 pub(crate) const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
@@ -51,103 +48,108 @@ pub(crate) struct FilesRead(Mutex<Files>);
 
 #[derive(Default)]
 struct Files {
-    all: Vec<Arc<ReadFile>>,
-    /// Each file is a group of its own, numbered by its place in `all`.
+    /// Where each group of `seen` was read. A file is a group of its own, unless its job had been made before.
+    places: Vec<Place>,
     seen: SeenFiles<Arc<InputSummary>>,
+    /// The jobs whose files have passed. A second try at one must not take its files for copies.
+    passed: BTreeSet<JobId>,
 }
 
-type ReadFile = (Arc<InputSummary>, Place);
-
-impl Files {
-    /// Returns each new file that repeats an earlier one, after that one.
-    fn add(&mut self, new: impl IntoIterator<Item = ReadFile>) -> Vec<[Arc<ReadFile>; 2]> {
-        let add = |new: ReadFile| {
-            let (at, new) = (self.all.len(), Arc::new(new));
-            self.all.push(new.clone());
-            let (first, _) = self.seen.add(at, new.0.clone())?;
-            Some([self.all[first].clone(), new])
-        };
-        new.into_iter().filter_map(add).collect()
-    }
-}
-
-/// Where a file was read. Two names of one kind of place are two files, but nothing is known of a pipe or a web address.
+/// Where a file was read.
+#[derive(Clone, Copy, PartialEq)]
 enum Place {
-    Disk(InputFile),
-    Store,
+    /// On a disk, in a bucket or in a result, where two names are two files.
+    Stored,
+    /// A pipe or a web address may lead to any other file.
     Unknown,
 }
 
 impl FilesRead {
-    /// Adds what was `read` of each of these files, or else of URLs. Datasets among the files are left to [`check_datasets`].
-    pub fn add(&self, files: &[LocalFile], read: &[InputSummary]) {
-        self.0.lock().unwrap().add(placed(files, read));
-    }
-
     /// Adds files that an earlier command has read.
     pub fn add_stored(&self, read: impl Iterator<Item = InputSummary>) {
-        self.0.lock().unwrap().add(read.map(|summary| (summary.into(), Place::Store)));
+        let files = &mut *self.0.lock().unwrap();
+        read.for_each(|file| _ = files.add(file, Place::Stored));
     }
 
-    /// Adds what was read, and refuses it if it repeats any file. Distinct files may well have equal bytes, as the outputs of two
-    /// tasks do, so those only draw a warning.
-    pub fn check(
+    /// Likewise for the files of a `job` that a key has found. They are refused only if they repeat another job's.
+    pub fn check_found(&self, job: JobId, read: Vec<InputSummary>) -> anyhow::Result<()> {
+        let Files { places, seen, passed } = &mut *self.0.lock().unwrap();
+        places.push(Place::Stored);
+        for file in read.into_iter().filter(|_| !passed.contains(&job)).map(Arc::new) {
+            // Mates that 0.8.0 has counted as two samples have as many reads.
+            let repeat =
+                seen.add(places.len() - 1, file.clone()).filter(|it| it.evidence != Evidence::EqualCounts);
+            if let Some(repeat) = repeat.filter(|it| !are_equal_outputs(&it.file, &file)) {
+                bail!("{}. {ADVICE}", repeat.evidence.describe(&repeat.file.name, &file.name));
+            }
+        }
+        passed.insert(job);
+        Ok(())
+    }
+
+    /// As [`check`](Self::check), once for each upload.
+    pub fn check_upload(
         &self,
+        upload: &Upload,
         files: &[LocalFile],
         read: &[InputSummary],
-        progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        for archive in read {
-            let distinct = BTreeSet::from_iter(&archive.fingerprints).len();
-            let name = &archive.name;
-            ensure!(
-                distinct == archive.fingerprints.len(),
-                "a file within {name} is given more than once. {ADVICE}"
-            );
+        if !self.0.lock().unwrap().passed.contains(&upload.id) {
+            self.check(&upload.draft.program.name, files, read)?;
+            self.0.lock().unwrap().passed.insert(upload.id);
         }
-        let (repeats, mut is_warned) = (self.0.lock().unwrap().add(placed(files, read)), false);
-        for [first, new] in repeats {
-            let (other, file) = (&first.0, &new.0);
-            let both = format!("{} and {}", other.name, file.name);
-            let have =
-                if file.lacks_fingerprints() || other.lacks_fingerprints() { "seem to have" } else { "have" };
-            ensure!(
-                are_twins(&first, &new)?,
-                "{both} {have} reads in common, so one file is given more than once. {ADVICE}"
-            );
-            if !std::mem::replace(&mut is_warned, true) {
-                warn(progress, &format!("{both} have the same contents, and each is counted"));
+        Ok(())
+    }
+
+    /// Adds what `program` has `read` of each of these files, or else of URLs, and refuses it if it repeats any file. Datasets among the
+    /// files are left to [`check_datasets`].
+    pub fn check(&self, program: &str, files: &[LocalFile], read: &[InputSummary]) -> anyhow::Result<()> {
+        let is_pipeline = program != assay_tidewater::NAME;
+        let known = &mut *self.0.lock().unwrap();
+        for (at, file) in read.iter().enumerate() {
+            let place = match files.get(at) {
+                Some(given) if given.dataset().is_some() => continue,
+                Some(given) if given.is_streamed() || given.bytes.is_some() => Place::Stored,
+                None if names::is_stored(file.name.as_ref()) => Place::Stored,
+                _ => Place::Unknown,
+            };
+            if let Some(evidence) = SeenFiles::within(file) {
+                bail!("{}. {ADVICE}", evidence.describe(&format!("a file within {}", file.name), "another"));
             }
+            let Some(repeat) = known.add(file.clone(), place) else { continue };
+            // A pipeline may well take two files that are equal.
+            let are_two = ![known.places[repeat.group], place].contains(&Place::Unknown);
+            let is_excused = is_pipeline && are_two && are_equal(&repeat.file, file)
+                || are_equal_outputs(&repeat.file, file)
+                || !counts_for(program, repeat.evidence);
+            ensure!(is_excused, "{}. {ADVICE}", repeat.evidence.describe(&repeat.file.name, &file.name));
         }
         Ok(())
     }
 }
 
-fn placed(files: &[LocalFile], read: &[InputSummary]) -> Vec<ReadFile> {
-    let place = |at: usize, summary: &InputSummary| match files.get(at) {
-        Some(file) if file.dataset().is_some() => None,
-        Some(file) if file.is_streamed() => Some(Place::Store),
-        Some(file) if file.bytes.is_some() => Some(Place::Disk(file.input_file().clone())),
-        None if names::is_stored(summary.name.as_ref()) => Some(Place::Store),
-        _ => Some(Place::Unknown),
-    };
-    read.iter()
-        .enumerate()
-        .filter_map(|(at, summary)| Some((summary.clone().into(), place(at, summary)?)))
-        .collect()
+impl Files {
+    fn add(&mut self, file: InputSummary, place: Place) -> Option<Repeat<Arc<InputSummary>>> {
+        self.places.push(place);
+        self.seen.add(self.places.len() - 1, file.into())
+    }
 }
 
-/// Whether two files with the same records are known to be distinct, and neither is the other in another packing.
-fn are_twins(one: &ReadFile, other: &ReadFile) -> anyhow::Result<bool> {
-    let checksums = one.0.sha256.zip(other.0.sha256);
-    Ok(one.0.bytes == other.0.bytes
-        && one.0.name != other.0.name
-        && match (&one.1, &other.1, checksums) {
-            (Place::Unknown, ..) | (_, Place::Unknown, _) => false,
-            (.., Some((one, other))) => one == other,
-            (Place::Disk(one), Place::Disk(other), None) => one.sha256()? == other.sha256()?,
-            (.., None) => true,
-        })
+/// Whether two files of different names have the same records, and nothing shows that one is the other in another packing.
+fn are_equal(one: &InputSummary, other: &InputSummary) -> bool {
+    one.name != other.name
+        && (one.bytes, &one.fingerprints) == (other.bytes, &other.fingerprints)
+        && one.sha256.zip(other.sha256).is_none_or(|(one, other)| one == other)
+}
+
+/// Two tasks may well write the same output.
+fn are_equal_outputs(one: &InputSummary, other: &InputSummary) -> bool {
+    [one, other].iter().all(|file| names::is_result(file.name.as_ref())) && are_equal(one, other)
+}
+
+/// A pipeline's files need not be reads, and often have as many records.
+fn counts_for(program: &str, evidence: Evidence) -> bool {
+    program == assay_tidewater::NAME || evidence == Evidence::SameRecords
 }
 
 /// The grid reads a dataset's parts only once for a job, so `--allow-repeats` is no advice here.
@@ -162,16 +164,20 @@ pub(crate) fn check_included(datasets: &[DatasetContents]) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Refuses a file that is in two of a job's datasets, or in one of them and among the `uploaded`.
-pub(crate) fn check_datasets(datasets: &[&DatasetContents], uploaded: &[InputSummary]) -> anyhow::Result<()> {
-    match SeenFiles::shared_by(datasets.iter().map(|it| &it.files[..]).chain([uploaded])) {
-        Some((file, [first, _])) => {
-            bail!(
-                "{} is given more than once: dataset {} has it. {ADVICE}",
-                file.name,
-                datasets[first].dataset.id
-            )
-        }
-        None => Ok(()),
+/// Refuses reads that are in two of the datasets of a job of `program`, or in one of them and among the `uploaded`.
+pub(crate) fn check_datasets<'a>(
+    program: &str,
+    datasets: &[&'a DatasetContents],
+    uploaded: impl Iterator<Item = &'a InputSummary>,
+) -> anyhow::Result<()> {
+    let mut seen = SeenFiles::default();
+    let refuse = |file: &InputSummary, repeat: Option<Repeat<&InputSummary>>| {
+        let Some(repeat) = repeat.filter(|it| counts_for(program, it.evidence)) else { return Ok(()) };
+        let kept = format!("{} of dataset {}", repeat.file.name, datasets[repeat.group].dataset.id);
+        bail!("{}. {ADVICE}", repeat.evidence.describe(&kept, &file.name))
+    };
+    for (at, dataset) in datasets.iter().enumerate() {
+        dataset.files.iter().try_for_each(|file| refuse(file, seen.add(at, file)))?;
     }
+    uploaded.into_iter().try_for_each(|file| refuse(file, seen.find(datasets.len(), file)))
 }

@@ -130,7 +130,7 @@ impl Client {
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
         if !options.allow_repeats {
-            FilesRead::default().check(input.files, &inputs, progress)?;
+            FilesRead::default().check_upload(upload, input.files, &inputs)?;
         }
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         ensure!(

@@ -20,7 +20,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, shown_name};
+use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, ReadSample, shown_name};
 use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
@@ -93,18 +93,16 @@ impl JobRequest {
     }
 
     /// What the receipt is to say of the uploaded files, once they have been `read`. One that a dataset has too is refused.
-    fn summaries(&self, read: Vec<InputSummary>) -> anyhow::Result<Vec<InputSummary>> {
+    fn summaries(&self, program: &str, read: Vec<InputSummary>) -> anyhow::Result<Vec<InputSummary>> {
         let kept = |at: usize| Some(&self.input.files.get(at)?.dataset()?.files);
         if !self.options.allow_repeats {
-            let new: Vec<_> =
-                (0..read.len()).filter(|&at| kept(at).is_none()).map(|at| read[at].clone()).collect();
-            repeats::check_datasets(&self.all_datasets(), &new)?;
+            let new = (0..read.len()).filter(|&at| kept(at).is_none()).map(|at| &read[at]);
+            repeats::check_datasets(program, &self.all_datasets(), new)?;
         }
-        Ok(read
-            .into_iter()
-            .enumerate()
-            .flat_map(|(at, file)| kept(at).cloned().unwrap_or(vec![file]))
-            .collect())
+        let all = read.into_iter().enumerate().flat_map(|(at, file)| kept(at).cloned().unwrap_or(vec![file]));
+        let mut all = Vec::from_iter(all);
+        InputSummary::shrink_samples(&mut all, ReadSample::STORED_BYTES_MAX);
+        Ok(all)
     }
 
     /// What is uploaded, as measured or as declared.
@@ -178,11 +176,11 @@ impl Client {
         let fleet = self.fleet().await?;
         let measured = MeasuredInput::of(input, self, options, progress).await?;
         repeats::check_included(&request.datasets)?;
-        if !options.allow_repeats {
-            repeats::check_datasets(&request.all_datasets(), &[])?;
-        }
         let samples = request.samples(&measured);
         let mut draft = valid(request.draft(&samples, fleet))?;
+        if !options.allow_repeats {
+            repeats::check_datasets(&draft.program.name, &request.all_datasets(), [].iter())?;
+        }
         self.fit_version(&mut draft.program, &request.datasets).await?;
         request.check_can_recut(&draft, catalog)?;
         if let Some(doubted) = request.all_datasets().into_iter().find(|it| !it.read_as_today) {
@@ -328,13 +326,14 @@ impl Client {
         let samples = &if declared_bases.is_some() { UNKNOWN_SIZE.into() } else { request.samples(input) };
         let cutting = request.cutting(&upload.draft, input);
         if let Some(submitted) = upload.submitted_input {
+            let check_repeats =
+                |inputs| if options.allow_repeats { Ok(()) } else { read.check_found(upload.id, inputs) };
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
             let files = input.files;
             if let Some(found) = &input.imported {
                 check_versions_known(found, key, upload.id)?;
                 stated_before::check(self, key, found, &options.stated).await?;
-                read.add(&[], &self.files_of_key(key).await?);
-                return Ok(());
+                return check_repeats(self.files_of_key(key).await?);
             }
             let (names, inputs) = Cutter::start(program, files, cutting, options, progress).names().await?;
             let (parts, _) = request.arrange(names.into_iter().map(|name| (name, name.bytes)));
@@ -344,8 +343,7 @@ impl Client {
             if !is_same {
                 return Err(OtherInput { key: key.clone(), job: upload.id }.into());
             }
-            read.add(files, &inputs);
-            return Ok(());
+            return check_repeats(inputs);
         }
 
         let uploader = Uploader::new(self, upload, progress);
@@ -371,10 +369,10 @@ impl Client {
             None => (saving.await?, None),
         };
         if !options.allow_repeats {
-            read.check(input.files, &inputs, progress)?;
+            read.check_upload(upload, input.files, &inputs)?;
         }
         let content_sum = uploader.content_sum(input, &inputs);
-        let inputs = request.summaries(inputs)?;
+        let inputs = request.summaries(&upload.draft.program.name, inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
         let (names, sizes) =
             request.arrange(parts.iter().map(|ack| (ack.body.piece, ack.body.unpacked_bytes())));

@@ -266,7 +266,11 @@ impl Program for LoadedPipeline {
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         let samples = self.samples().map_err(|fault| CutError::Emit(io::Error::other(fault)))?;
-        cut_share(&self.params.input, samples.as_deref(), files, cutting.share, &mut in_order(emit))
+        let mut read =
+            cut_share(&self.params.input, samples.as_deref(), files, cutting.share, &mut in_order(emit))?;
+        // A pipeline may well compare reads with their trimmed copies.
+        InputSummary::shrink_samples(&mut read, 0);
+        Ok(read)
     }
 
     fn run(

@@ -104,6 +104,7 @@ impl<'a> InputContents<'a> {
         let slots =
             self.slots.clone().filter(|_| !self.compression().is_some_and(Compression::has_large_window));
         let (mut records, mut fingerprints, mut content_sum) = (0, Vec::new(), ContentSum::default());
+        let mut samples = Vec::new();
         loop {
             match require_wanted(self.stop).and_then(|()| members.next()) {
                 Ok(Some(member)) => {
@@ -113,8 +114,11 @@ impl<'a> InputContents<'a> {
                     records += member.records;
                     content_sum += member.content_sum;
                     fingerprints.extend(member.fingerprints);
+                    crate::ReadSample::gather(&mut samples, member.samples);
                 }
-                Ok(None) => return Ok(InputSummary { fingerprints, content_sum, ..self.summary(records) }),
+                Ok(None) => {
+                    return Ok(InputSummary { fingerprints, samples, content_sum, ..self.summary(records) });
+                }
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
                 Err(cause) => return Err(self.explain("as an archive".into(), cause)),
             }

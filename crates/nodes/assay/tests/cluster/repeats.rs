@@ -56,17 +56,50 @@ impl Scene {
 fn a_file_that_is_given_twice_by_any_path_pattern_or_pipe_is_refused_unless_that_is_meant() {
     let scene = Scene::new();
     scene.run("ln a.fa hard && ln -s a.fa soft && cp a.fa copy").unwrap();
-    for twice in
-        ["a.fa ./a.fa", "a.fa hard", "soft a.fa", "a.fa <(cat a.fa)", "'s3://lab/a*' 's3://lab/*a.fa'"]
-    {
+    for twice in [
+        "a.fa ./a.fa",
+        "a.fa copy",
+        "--no-checksums s3://lab/a.fa s3://lab/copy",
+        "a.fa hard",
+        "soft a.fa",
+        "a.fa <(cat a.fa)",
+        "'s3://lab/a*' 's3://lab/*a.fa'",
+    ] {
         scene.expect_refusal(&format!("assay job submit {twice}"));
         scene.expect_reads(&format!("assay job submit --allow-repeats {twice}"), 2);
     }
     scene.expect_refusal("assay reference --out result a.fa b.fa hard");
     scene.expect_refusal("assay reference --out result a.fa - < a.fa");
     scene.run("assay reference --out result --allow-repeats a.fa hard").unwrap();
-    scene.expect_reads("assay job submit empty a.fa empty b.fa copy 2> said", 3);
-    assert!(scene.run("cat said").unwrap().contains("warning: a.fa and copy have the same contents"));
+    scene.expect_reads("assay job submit empty a.fa empty b.fa", 2);
+}
+
+#[test]
+fn a_part_of_a_files_reads_is_refused_beside_it_wherever_that_is_and_no_receipt_has_its_sample() {
+    let scene = Scene::new();
+    scene.run("assay lab reads --bases 300K --out all.fq other.fq").unwrap();
+    // A third of the reads, without their last ten bases.
+    scene.run("awk 'int((NR - 1) / 4) % 3 == 0 { print NR % 2 ? $0 : substr($0, 1, length - 10) }' all.fq > part.fq").unwrap();
+    scene.run("tar cf both.tar part.fq other.fq all.fq").unwrap();
+    for files in ["all.fq other.fq part.fq", "both.tar", "s3://lab/part.fq s3://lab/all.fq"] {
+        scene.expect_refusal(&format!("assay job submit {files}"));
+    }
+
+    let id = scene.run("assay job open --sources 2").unwrap();
+    scene.run(&format!("assay job add {id} --source 0 all.fq")).unwrap();
+    scene.expect_refusal(&format!("assay job add {id} --source 1 part.fq"));
+    scene.run(&format!("assay job add {id} --source 1 other.fq && assay job close {id}")).unwrap();
+
+    scene
+        .run("printf 'sample,file\\nall,all.fq\\n' > 1.csv; printf 'sample,file\\npart,part.fq\\n' > 2.csv")
+        .unwrap();
+    let add = "assay job submit --wait --name march --min-count 1 --keep-input --samples";
+    scene.run(&format!("{add} 1.csv")).unwrap();
+    scene.expect_refusal("assay job submit study:march part.fq");
+    scene.run("assay job submit study:march other.fq && assay job fetch march-all --out all").unwrap();
+    scene.expect_refusal(&format!("{add} 2.csv"));
+    let receipt = scene.run("cat all/receipt.json").unwrap();
+    assert!(receipt.contains("fingerprints") && !receipt.contains("samples"), "{receipt}");
 }
 
 #[test]

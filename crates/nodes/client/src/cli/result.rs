@@ -197,7 +197,8 @@ impl Reference {
         bar.finish_and_clear();
         let (root, inputs) = outcome?;
         if !self.repeats.allow_repeats {
-            FilesRead::default().check(local, &inputs, &bar)?;
+            let program = if user.is_some() { assay_sandbox::NAME } else { assay_tidewater::NAME };
+            FilesRead::default().check(program, local, &inputs)?;
         }
         // The result's own files do not record this, and a merge must know it.
         if user.is_none() {

@@ -186,7 +186,10 @@ impl Uploader {
         let plan = &Plan::new(&measured.files);
         let import_group = |(number, group): (usize, std::ops::Range<usize>)| async move {
             let files = &measured.files[group.clone()];
-            anyhow::Ok((group.start, import.group(number, files, plan.shares(files)).await?))
+            let mut outcome = import.group(number, files, plan.shares(files)).await?;
+            let room = assay_program::ReadSample::JUDGED_BYTES_MAX / measured.files.len() * files.len();
+            InputSummary::shrink_samples(&mut outcome.files, room);
+            anyhow::Ok((group.start, outcome))
         };
         let numbered = (first_number..).zip(plan.groups());
         let outcomes: BTreeMap<_, _> =

@@ -289,7 +289,7 @@ pub async fn submit(
     contents::note_sizes(&shared, &submitter, id, &request.parts).await?;
     let Submission { mut pipeline, inputs, mut program_files, name, order, .. } = request;
     let parts = with_datasets(&shared, &submitter, id, parts.0, &order)?;
-    let inputs = to_record(&submitter.ledger, &inputs);
+    let inputs = to_record(&submitter.ledger, id, &inputs);
     program_files.iter_mut().for_each(|file| file.name = shown_name(&file.name));
     let audits = shared.config.apply_assurance(&mut pipeline);
     let submission = assay_ledger::Submission {
@@ -305,13 +305,15 @@ pub async fn submit(
     acknowledge(&shared, &submitter, submission).await
 }
 
-/// What the ledger is to keep of these files. Before format 8, some coordinator may be unable to decode a fingerprint. Nor is there
+/// What the ledger is to keep of these files, of one source of the upload `id`. Before format 8, some coordinator may be unable to decode a fingerprint. Nor is there
 /// room for more of them than a job may have files, which only archives can bring.
-pub(super) fn to_record(ledger: &Ledger, inputs: &[InputSummary]) -> Vec<InputSummary> {
+pub(super) fn to_record(ledger: &Ledger, id: JobId, inputs: &[InputSummary]) -> Vec<InputSummary> {
     let mut files = Vec::from_iter(inputs.iter().map(InputSummary::shown));
     if ledger.format() < 8 || files.iter().map(|file| file.fingerprints.len()).sum::<usize>() > FILES_MAX {
         files.iter_mut().for_each(|file| file.fingerprints.clear());
     }
+    let room = ledger.upload(id).map_or(0, |it| ledger.room_for_samples(&it.owner) / it.sources.len().max(1));
+    InputSummary::shrink_samples(&mut files, room);
     files
 }
 

@@ -185,6 +185,8 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Re
     let ancestors =
         if ledger.has_receipt_without_ancestors(job.id) { Vec::new() } else { ancestors(ledger, job) };
     let mut inputs = job.inputs.to_vec();
+    // A receipt may be published, and a sample lets anybody test whether a file has some read.
+    assay_program::InputSummary::shrink_samples(&mut inputs, 0);
     if !can_be_summed(job) {
         inputs.iter_mut().for_each(|file| file.fingerprints.clear());
     }

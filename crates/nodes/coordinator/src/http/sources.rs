@@ -9,7 +9,7 @@ use assay_api::{
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_ledger::{Action, FILES_MAX, FinishedSource, Refusal};
-use assay_program::{InputSummary, SeenFiles};
+use assay_program::{Evidence, InputSummary, Repeat, SeenFiles, shown_name};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -119,12 +119,12 @@ pub async fn finish(
     let parts = checked(&shared, id, &acks).await?;
     contents::check_sum(&acks, content_sum)?;
     contents::note_sizes(&shared, &submitter, id, &acks).await?;
-    let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, &inputs) });
+    let source = Box::new(FinishedSource { parts, inputs: to_record(&submitter.ledger, id, &inputs) });
     // The reads of a source that has finished cannot be changed, so this is the time to tell its user.
     if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
         let mut seen = SeenSources::default();
-        finished(upload).for_each(|(at, other)| _ = seen.add(at, other));
-        seen.add(index, &source)?;
+        seen.compare(index, &source, SeenFiles::add)?;
+        finished(upload).try_for_each(|(at, other)| seen.compare(at, other, SeenFiles::find))?;
     }
     // The ledger knows a finished source by its parts, and files with no k-mer have none.
     if let Some(Some(earlier)) = upload.sources.get(index as usize)
@@ -186,8 +186,12 @@ pub async fn close(
     contents::note_sizes(&shared, &submitter, id, &acks).await?;
     // Two sources that finish at the same moment do not see each other.
     if !allow_repeats {
-        let mut seen = SeenSources::default();
-        finished(upload).try_for_each(|(index, source)| seen.add(index, source))?;
+        let upload = upload.clone();
+        let judging = tokio::task::spawn_blocking(move || {
+            let mut seen = SeenSources::default();
+            finished(&upload).try_for_each(|(index, source)| seen.compare(index, source, SeenFiles::add))
+        });
+        judging.await.map_err(|error| Cause::Unavailable.because(error))??;
     }
     doubted_inputs::check_sources(&shared, &submitter, id, assume_sound).await?;
     let inputs = finished(upload).flat_map(|(_, source)| &source.inputs).map(InputSummary::shown).collect();
@@ -218,7 +222,7 @@ fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &Finish
     (0..).zip(&upload.sources).filter_map(|(index, source)| Some((index, source.as_deref()?)))
 }
 
-/// Finds a file that two sources both have.
+/// Finds reads that two sources both have.
 #[derive(Default)]
 struct SeenSources<'a> {
     files: SeenFiles<&'a InputSummary>,
@@ -227,28 +231,38 @@ struct SeenSources<'a> {
 }
 
 impl<'a> SeenSources<'a> {
-    /// Notes all of a source's files, and fails if an earlier source has one of them.
-    fn add(&mut self, index: u32, source: &'a FinishedSource) -> Result<(), Problem> {
-        let mut repeat = None;
+    /// Fails if an earlier source has reads of this one. `judge` says whether later ones are compared with its files.
+    fn compare(
+        &mut self,
+        index: u32,
+        source: &'a FinishedSource,
+        judge: impl Fn(
+            &mut SeenFiles<&'a InputSummary>,
+            usize,
+            &'a InputSummary,
+        ) -> Option<Repeat<&'a InputSummary>>,
+    ) -> Result<(), Problem> {
+        let refusal = |why: String| {
+            let advice = "If it should count each time, give --allow-repeats to `job add` and to `job close`";
+            Err(Cause::Conflict.because(format!("{why}. {advice}")))
+        };
         for file in &source.inputs {
-            if let Some((at, other)) = self.files.add(index as usize, file) {
-                let [ours, theirs] = [file, other].map(|file| file.shown().name);
-                repeat.get_or_insert(format!(
-                    "{ours} of source {index} has the records of {theirs} of source {at}"
-                ));
+            if let Some(Repeat { group, file: other, evidence }) =
+                judge(&mut self.files, index as usize, file)
+            {
+                let named =
+                    |file: &InputSummary, source| format!("{} of source {source}", shown_name(&file.name));
+                return refusal(evidence.describe(&named(other, group), &named(file, index as usize)));
             }
         }
         let lacks_fingerprints = source.inputs.iter().any(InputSummary::lacks_fingerprints);
-        if let Some((twin, twin_lacks_them)) =
-            self.by_parts.insert(&source.parts, (index, lacks_fingerprints))
-            && (lacks_fingerprints || twin_lacks_them)
-            && !source.parts.is_empty()
-        {
-            repeat.get_or_insert(format!("sources {twin} and {index} have the same reads"));
+        let &mut (twin, twin_lacks_them) =
+            self.by_parts.entry(&source.parts).or_insert((index, lacks_fingerprints));
+        if twin != index && (lacks_fingerprints || twin_lacks_them) && !source.parts.is_empty() {
+            return refusal(
+                Evidence::SameRecords.describe(&format!("source {twin}"), &format!("source {index}")),
+            );
         }
-        let advice = "If it should count each time, give --allow-repeats to `job add` and to `job close`";
-        repeat.map_or(Ok(()), |it| {
-            Err(Cause::Conflict.because(format!("{it}, so a file is given more than once. {advice}")))
-        })
+        Ok(())
     }
 }

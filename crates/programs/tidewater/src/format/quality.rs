@@ -14,7 +14,7 @@ use super::{part::Packer, trimming::read_trimmed};
 use crate::params::{PHRED_33, PHRED_64, Params};
 
 const NOT_PHRED_64: &str = "it has a quality that Phred+64 cannot have, though --quality-offset is 64. For a job with both \
-                            encodings, leave that out, and give each older file with --from-command 'seqtk seq -Q64 -V FILE'";
+                            encodings, leave that out, and convert the older files to Phred+33 first";
 /// A read waits in memory for its qualities. The longest have a few million bases.
 const READ_BASES_MAX: usize = 64 << 20;
 
@@ -46,14 +46,15 @@ pub fn read_masked(
         done: 0,
         of_slice: QualityReader::NEW,
         of_stretch: Qualities::NONE,
-        suspect: None,
     };
     let summary = read_trimmed(contents, params.trimming(), &mut masker)?;
-    if masker.of_slice.all.may_be_phred_64() || masker.suspect.is_some() {
+    if masker.of_slice.all.may_be_phred_64() || masker.of_slice.all.of_older_reads().is_some() {
         // The other slices may be on other machines.
         let all = if is_whole { masker.of_slice.all } else { of_file.read_once(file)? };
-        let ambiguous = Some(all).filter(|all| all.are_ambiguous(params.min_quality));
-        if let Some(doubtful) = ambiguous.or(masker.suspect).filter(|_| !all.has_high_phred_33()) {
+        let mut suspects = [Some(all), all.of_older_reads()].into_iter().flatten();
+        if let Some(doubtful) =
+            suspects.find(|it| it.are_ambiguous(params.min_quality)).filter(|_| !all.has_high_phred_33())
+        {
             return Err(file.malformed(if is_first { "line 4" } else { "throughout" }, doubtful.refusal()));
         }
     }
@@ -75,8 +76,6 @@ struct Masker<'m, 'a, 'p> {
     of_slice: QualityReader,
     /// The reads since the last that ruled Phred+64 out.
     of_stretch: Qualities,
-    /// A stretch that may be an older file, which was joined to this one.
-    suspect: Option<Qualities>,
 }
 
 impl Masker<'_, '_, '_> {
@@ -121,12 +120,9 @@ impl Masker<'_, '_, '_> {
         if of_read.rule_out_phred_64() {
             self.of_stretch = Qualities::NONE;
         }
-        if self.of_stretch.are_typical_of_phred_64() && self.of_stretch.are_ambiguous(self.params.min_quality)
-        {
-            if self.of_stretch.have_failures() {
-                return Err(StopReading::Refused(self.of_stretch.refusal()));
-            }
-            self.suspect = Some(self.of_stretch);
+        // No read elsewhere excuses this.
+        if self.of_stretch.are_a_run_in_phred_64() && self.of_stretch.are_ambiguous(self.params.min_quality) {
+            return Err(StopReading::Refused(self.of_stretch.refusal()));
         }
         Ok(())
     }

@@ -118,24 +118,25 @@ fn is_encoding_refused(text: &[u8]) -> bool {
 
 #[test]
 fn the_encoding_is_judged_by_the_whole_file_however_that_is_read() {
-    let doubtful: [&[_]; 10] = [
+    let doubtful: [&[_]; 12] = [
         &[("B`", 100)],
         &[("Bk", 100)],
         &[("BT", 100)],
         &[("BB", 100)],
         &[("BB", 3000), ("hh", 1)],
         &[("hh", 3000), ("II", 100)],
+        &[("#I", 3000), ("Bh", 1), ("#I", 3000)],
+        &[("hh", 1), ("#I", 3000), ("BT", 1)],
         &[("Bh", 3000), ("#I", 3000)],
         &[("#I", 3000), ("Bh", 3000)],
         &[("Ch", 3000), ("#I", 100)],
         &[("#I", 100), ("Nh", 3000)],
     ];
-    for runs in &doubtful[..6] {
+    for runs in doubtful {
         assert!(is_encoding_refused(&runs_of(runs)), "{runs:?}");
     }
-    for joined in &doubtful[6..] {
-        assert!(said_of(str::from_utf8(&runs_of(joined)).unwrap()).unwrap_err().contains("Phred+64"));
-    }
+    let beside_pacbio = runs_of(&[("#~", 1), ("Bh", 3000)]);
+    assert!(said_of(str::from_utf8(&beside_pacbio).unwrap()).unwrap_err().contains("Phred+64"));
     for runs in [[("Ih", 3000), ("5h", 1)], [("#S", 1), ("?S", 3000)], [("Ih", 3000), ("~~", 1)]] {
         assert!(!is_encoding_refused(&runs_of(&runs)), "{runs:?}");
     }

@@ -216,7 +216,12 @@ fn repeats(
         if now.record(name).and_then(|it| it.job) != Some(new.job) {
             let earlier = staying.remove(name).unwrap_or_default();
             let stays = |file: &&InputSummary| {
-                earlier.iter().any(|it| it == file || it.sha256.is_some() && it.sha256 == file.sha256)
+                // Each job may have kept more or less of a file's sample.
+                let unsampled = |it: &InputSummary| InputSummary { samples: Vec::new(), ..it.clone() };
+                earlier.iter().any(|it| {
+                    it.name == file.name && unsampled(it) == unsampled(file)
+                        || it.sha256.is_some() && it.sha256 == file.sha256
+                })
             };
             let (old, added): (Vec<_>, Vec<_>) = files_of(Some(new.job)).into_iter().partition(stays);
             staying.insert(name, old);
@@ -230,15 +235,15 @@ fn repeats(
         files.iter().for_each(|&file| _ = seen.add(group(name), file));
     }
     for (at, name, added) in coming {
-        if let Some((file, (other, first))) =
-            added.into_iter().find_map(|it| Some((it, seen.add(group(name), it)?)))
+        if let Some((file, repeat)) = added.into_iter().find_map(|it| Some((it, seen.add(group(name), it)?)))
         {
             let why = format!(
-                "{} has reads of sample {}'s {}, so one file is given more than once. To move a file to another sample, list all files \
-                 of both, and give --replace. If it should count each time, give --allow-repeats",
-                file.shown().name,
-                names[other],
-                first.shown().name
+                "{}. To move a file to another sample, list all files of both, and give --replace. If it should count each time, give \
+                 --allow-repeats",
+                repeat.evidence.describe(
+                    &file.shown().name,
+                    &format!("sample {}'s {}", names[repeat.group], repeat.file.shown().name)
+                )
             );
             found.insert(at, why);
         }

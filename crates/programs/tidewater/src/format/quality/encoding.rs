@@ -28,10 +28,18 @@ pub struct Qualities {
     count: u64,
     /// Whether one read both rules Phred+64 out and reaches its usual best. The file's other high letters are then Phred+33 too.
     has_high_phred_33: bool,
+    /// The lowest letter of the reads that may each be Phred+64, and the highest of those that are typical of it.
+    of_older_reads: (u8, u8),
 }
 
 impl Qualities {
-    pub const NONE: Self = Self { lowest: u8::MAX, highest: 0, count: 0, has_high_phred_33: false };
+    pub const NONE: Self = Self {
+        lowest: u8::MAX,
+        highest: 0,
+        count: 0,
+        has_high_phred_33: false,
+        of_older_reads: (u8::MAX, 0),
+    };
 
     #[inline]
     fn of(letters: &[u8]) -> Self {
@@ -52,6 +60,8 @@ impl Qualities {
         self.highest = self.highest.max(other.highest);
         self.count += other.count;
         self.has_high_phred_33 |= other.has_high_phred_33;
+        let ((lowest, highest), (other_lowest, other_highest)) = (self.of_older_reads, other.of_older_reads);
+        self.of_older_reads = (lowest.min(other_lowest), highest.max(other_highest));
     }
 
     pub fn has_high_phred_33(self) -> bool {
@@ -74,14 +84,17 @@ impl Qualities {
             && self.highest >= PHRED_33 + min_quality
     }
 
-    /// Whether they could be an ordinary file in Phred+64.
-    pub fn are_typical_of_phred_64(self) -> bool {
-        self.count >= STRETCH_QUALITIES_MIN && COMMON_PHRED_64_BEST.contains(&self.highest)
+    /// Those of the reads that may be Phred+64, wherever they stand, if one of them is typical of it.
+    pub fn of_older_reads(self) -> Option<Self> {
+        let (lowest, highest) = self.of_older_reads;
+        (highest > 0).then_some(Self { lowest, highest, ..Self::NONE })
     }
 
-    /// Whether, as Phred+64, some of them have failed.
-    pub fn have_failures(self) -> bool {
-        self.lowest <= FAILED
+    /// Whether they could be a whole file in Phred+64, some of whose reads have failed.
+    pub fn are_a_run_in_phred_64(self) -> bool {
+        self.count >= STRETCH_QUALITIES_MIN
+            && COMMON_PHRED_64_BEST.contains(&self.highest)
+            && self.lowest <= FAILED
     }
 
     pub fn refusal(self) -> String {
@@ -89,7 +102,7 @@ impl Qualities {
         let in_encoding = |zero: u8| format!("{} to {}", lowest - i16::from(zero), highest - i16::from(zero));
         format!(
             "its qualities look like Phred+64, from {}, but could be Phred+33, from {}. Say which, with --quality-offset 64 \
-             or --quality-offset 33. If files of both kinds were joined, give the older with --from-command 'seqtk seq -Q64 -V FILE'",
+             or --quality-offset 33. If files of both kinds were joined, convert the older to Phred+33 first",
             in_encoding(PHRED_64),
             in_encoding(PHRED_33),
         )
@@ -115,6 +128,10 @@ impl QualityReader {
     pub fn end_read(&mut self) -> Qualities {
         let mut read = std::mem::replace(&mut self.of_read, Qualities::NONE);
         read.has_high_phred_33 = read.rule_out_phred_64() && read.highest >= *COMMON_PHRED_64_BEST.start();
+        if read.may_be_phred_64() {
+            let typical = Some(read.highest).filter(|best| COMMON_PHRED_64_BEST.contains(best));
+            read.of_older_reads = (read.lowest, typical.unwrap_or(0));
+        }
         self.all.add(read);
         read
     }

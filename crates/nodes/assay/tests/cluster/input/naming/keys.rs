@@ -70,9 +70,11 @@ fn a_key_finds_its_job_for_the_same_request_and_names_it_to_any_other() {
 #[test]
 fn a_sample_keeps_its_job_when_the_sheet_is_sorted_or_moved_and_not_when_its_reads_change() {
     let scene = Scene::new(1);
-    scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\nbo,s3://lab/c.fq\nbo,s3://lab/a.fq\n");
+    scene.write("sheet.csv", "sample,file\nann,b.fq\nann,a.fq\nbo,s3://lab/e.fq\nbo,s3://lab/d.fq\n");
+    scene.write("d.fq", &seeded::fastq(4, 4));
+    scene.write("e.fq", &seeded::fastq(5, 4));
     let first = scene.run("assay job submit --samples sheet.csv");
-    scene.write("sheet.csv", "sample,file\nann,a.fq\nann,b.fq\nbo,s3://lab/a.fq\nbo,s3://lab/c.fq\n");
+    scene.write("sheet.csv", "sample,file\nann,a.fq\nann,b.fq\nbo,s3://lab/d.fq\nbo,s3://lab/e.fq\n");
     assert_eq!(scene.run("assay job submit --samples sheet.csv"), first);
     assert_eq!(
         scene.run("mkdir new; cp ?.fq sheet.csv new; assay job submit --samples new/sheet.csv"),

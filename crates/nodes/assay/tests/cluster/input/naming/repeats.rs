@@ -148,7 +148,8 @@ fn a_copy_that_is_packed_otherwise_is_refused_whatever_it_is_called() {
         "for i in {1..100000}; do echo '>r'; done > long.fa; (cat long.fa; echo ACGT) | gzip > longer.fa.gz",
     );
     scene.run("cp a.fq.gz equal.fq.gz");
-    assert!(scene.run("assay job submit a.fq.gz equal.fq.gz 2>&1").contains("and each is counted"));
+    scene.expect_refusal("a.fq.gz equal.fq.gz", "is given more than once");
+    scene.job("--name equal --pipeline copy a.fq.gz equal.fq.gz");
     scene.reference("long.fa longer.fa.gz a.fq b.packed");
 }
 

@@ -75,11 +75,11 @@ fn no_file_becomes_two_samples_by_two_sheets_or_by_half_a_swap() {
     scene.added("ann,a.fq.gz,x bo,b.fq,x", "");
     let before = scene.study("march");
     scene.run("truncate -s 100 a.fq.gz");
-    scene.refused("ann,b.fq,y bo,a.fq.gz,y", "--replace", "has reads of sample bo's b.fq");
+    scene.refused("ann,b.fq,y bo,a.fq.gz,y", "--replace", "and sample bo's b.fq have reads in common");
     assert_eq!((scene.study("march"), scene.sites()), (before, "ann=x bo=x".into()));
 
     let (said, has_succeeded) = scene.add_around("cy,c.fq,x", "", &other_sheet("di,c.fq,x"));
-    assert!(!has_succeeded && said.contains("has reads of sample di's c.fq"), "{said}");
+    assert!(!has_succeeded && said.contains("and sample di's c.fq have reads in common"), "{said}");
     let [c, slow] = scene.counts(["c.fq", "slow.txt"])[..] else { unreachable!() };
     assert_eq!(scene.study("march").1[2..], [c, None, slow]);
 

@@ -1,7 +1,9 @@
 //! A fingerprint depends on a file's records, and on nothing else.
 
+mod samples;
+
 use assay_program::{
-    CutOptions, InputFile, InputShare, InputSummary, SeenFiles, Sha256, cut_in_parallel,
+    CutOptions, Evidence, InputFile, InputShare, InputSummary, SeenFiles, Sha256, cut_in_parallel,
     text::{Line, Records, StopReading, read_records},
 };
 
@@ -47,6 +49,7 @@ fn slices_shares_packing_order_and_line_ends_change_no_fingerprint() {
         let packed = zstd::encode_all(text.as_bytes(), 1).unwrap();
         for same in [in_shares, read(packed), read(reversed), read(text.replace('\n', " \r\n"))] {
             assert_eq!(same.fingerprints, read(&text).fingerprints);
+            assert_eq!(same.samples, read(&text).samples);
         }
     }
     assert_eq!(read(";note\n>a\nAC\n;note\n\nGT").fingerprints, read(">a\nACGT\n").fingerprints);
@@ -109,21 +112,19 @@ fn a_file_repeats_no_other_whose_names_bases_or_qualities_differ_and_an_empty_on
 fn what_was_stored_without_a_fingerprint_is_compared_by_what_it_has() {
     let new = InputSummary { sha256: Some(Sha256::of(b"a")), ..read(">a\nACGT\n") };
     let old =
-        |name: &str, sha256| InputSummary { name: name.into(), sha256, fingerprints: vec![], ..new.clone() };
-    for (old, is_same) in [
-        (old("other", new.sha256), true),
-        (old("reads", Some(Sha256::of(b"b"))), false),
-        (old("reads", None), true),
-        (old("reads.gz", None), true),
-        (old("run/reads.gz", Some(Sha256::of(b"b"))), true),
-        (InputSummary { records: 2, ..old("reads.gz", None) }, false),
-        (InputSummary { name: "reads.gz".into(), ..read(">b\nACGT\n") }, false),
+        |records, sha256| InputSummary { name: "old".into(), records, sha256, ..InputSummary::default() };
+    for (old, evidence) in [
+        (old(1, new.sha256), Some(Evidence::SameRecords)),
+        (old(1, Some(Sha256::of(b"b"))), Some(Evidence::EqualCounts)),
+        (old(1, None), Some(Evidence::EqualCounts)),
+        (old(2, None), None),
+        (read(">b\nACGT\n"), None),
     ] {
         for both in [[old.clone(), new.clone()], [new.clone(), old]] {
-            assert_eq!(SeenFiles::shared_by(both.chunks(1)).is_some(), is_same, "{both:?}");
+            assert_eq!(SeenFiles::shared_by(both.chunks(1)).map(|it| it.2.evidence), evidence, "{both:?}");
         }
     }
-    for [mut all, share] in [[new.clone(), old("", None)], [old("", None), new.clone()]] {
+    for [mut all, share] in [[new.clone(), old(1, None)], [old(1, None), new.clone()]] {
         all.add(&share);
         all.add(&new);
         assert_eq!(all.fingerprints, []);
