@@ -6,6 +6,7 @@
 - **Result.** Every step takes under 0.4 s with 3 samples. With 3,000, the slowest is submitting and counting them, which fell from 197 s to between 71 and 80 s.
 - **Status.** Current: [`ledger/study`](../crates/core/ledger/src/study.rs), [`api/study`](../crates/infra/api/src/study.rs), [`submit/samples`](../crates/nodes/client/src/cli/submit/samples.rs) and
   [`submit/lanes`](../crates/nodes/client/src/cli/submit/lanes.rs). The options in the first four tables were reasoned about, and only the last of each was built.
+  [Sheets as changes](sheets-as-changes.md) has replaced the matching of files by name, and the single entry at a sheet's end.
 
 ## What a study is
 
