@@ -56,6 +56,22 @@ impl Staging {
         Self::lock_in(out)?.prepared_for(files)
     }
 
+    /// Keeps other fetches out of a study's folder, whose samples have hidden folders of their own.
+    pub fn for_study(out: &Path) -> io::Result<Self> {
+        // A killed fetch of release 0.9.0 leaves a file of this name.
+        let _seldom_there = fs::remove_file(out.join(STAGING));
+        let staging = Self::lock_in(out)?;
+        fs::create_dir_all(&staging.dir).map(|()| staging)
+    }
+
+    /// Writes one file so that a power cut leaves all of it, or what was there before.
+    pub fn replace_file(self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = File::create(self.dir.join(name))?;
+        file.write_all(bytes).and_then(|()| file.sync_all())?;
+        fs::rename(self.dir.join(name), self.out.join(name))?;
+        sync_way_to(&self.out)
+    }
+
     fn lock_in(out: &Path) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
         Ok(Self { _lock: lock(&hidden)?, dir: hidden.join(FILES), out: out.into(), made_out, is_kept: false })
@@ -140,15 +156,6 @@ pub(crate) fn finish_killed_fetch(out: &Path, signed: &SignedReceipt) -> io::Res
 /// Removes what an earlier fetch has left beside a result that lacks nothing.
 pub(crate) fn discard(out: &Path) -> io::Result<()> {
     if out.join(STAGING).exists() { Staging::lock_in(out).map(drop) } else { Ok(()) }
-}
-
-/// Writes one file so that a power cut leaves all of it, or what was there before.
-pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let partial = path.with_file_name(STAGING);
-    let mut file = File::create(&partial)?;
-    file.write_all(bytes).and_then(|()| file.sync_all())?;
-    fs::rename(partial, path)?;
-    sync_way_to(&path.with_file_name("."))
 }
 
 /// Whether this is the name of what a killed fetch leaves.

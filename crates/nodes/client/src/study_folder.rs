@@ -17,7 +17,11 @@ use indicatif::ProgressBar;
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
-    Client, Selection, params::RECHECK_EVERY, result_folder::on_every_core, staging, submit::is_outage,
+    Client, Selection,
+    params::RECHECK_EVERY,
+    result_folder::on_every_core,
+    staging::{self, Staging},
+    submit::is_outage,
     verify_selection,
 };
 
@@ -119,8 +123,9 @@ impl Client {
         pinned: Option<NodeId>,
         progress: &ProgressBar,
     ) -> anyhow::Result<u64> {
-        check_can_hold(out, signed)
-            .with_context(|| format!("cannot write the study to {}", out.display()))?;
+        let cannot_write = || format!("cannot write the study to {}", out.display());
+        let staging = Staging::for_study(out).with_context(cannot_write)?;
+        check_can_hold(out, signed).with_context(cannot_write)?;
         progress.set_length(signed.manifest.samples.len() as u64);
         let fetch = |sample: StudySample| {
             let (client, selection, folder) = (self.clone(), selection.clone(), out.join(sample.folder()));
@@ -151,8 +156,7 @@ impl Client {
         let fetched =
             stream::iter(signed.manifest.samples.clone()).map(fetch).buffer_unordered(SAMPLES_IN_FLIGHT);
         let sizes: Vec<u64> = fetched.inspect_ok(|_| progress.inc(1)).try_collect().await?;
-        staging::replace_file(&out.join(STUDY_FILE), &signed.encode())
-            .with_context(|| format!("cannot write the study to {}", out.display()))?;
+        staging.replace_file(STUDY_FILE, &signed.encode()).with_context(cannot_write)?;
         Ok(sizes.iter().sum())
     }
 }
@@ -176,5 +180,5 @@ fn check_can_hold(out: &Path, signed: &SignedStudy) -> anyhow::Result<()> {
         ensure!(beside_study(out)?.iter().all(|name| staging::is_partial(name)), "it is not empty: {advice}");
     }
     ensure!(unlisted_samples(out, signed)?.is_empty(), "it has samples that this version lacks: {advice}");
-    Ok(fs::create_dir_all(out)?)
+    Ok(())
 }

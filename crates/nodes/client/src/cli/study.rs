@@ -23,7 +23,11 @@ use super::{
     output::{Printer, bar, count, interruptible},
     result::warn_if_unpinned,
 };
-use crate::{Client, Error, Selection, input::names, study_folder::verify_study};
+use crate::{
+    Client, Error, Selection,
+    input::{expand_lists, names},
+    study_folder::verify_study,
+};
 
 const STUDY: &str = "A study's name or id. Add @VERSION for an earlier version";
 const STUDY_TO_CHANGE: &str = "A study's id, or the name of one of your own";
@@ -175,6 +179,10 @@ async fn wait(client: &Client, text: &str, timeout: Option<Duration>, output: Pr
     };
     progress.finish_and_clear();
     output.print(&status, headline(&status.summary))?;
+    ensure!(
+        status.summary.version > 0,
+        "no sheet of the study has ended yet. If one was stopped, submit it again"
+    );
     let lacking = status.samples.iter().filter_map(|it| Some((&*it.name, it.reason.as_deref()?)));
     show::lacking(lacking).map_or(Ok(()), |lacking| Err(anyhow!(lacking)))
 }
@@ -279,7 +287,7 @@ pub(super) async fn expand(
     allow_lacking: bool,
 ) -> anyhow::Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
-    for name in names {
+    for name in &expand_lists(names)? {
         let Some(text) = names::study_in(name) else {
             expanded.push(name.clone());
             continue;

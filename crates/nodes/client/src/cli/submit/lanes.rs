@@ -166,7 +166,7 @@ impl<'a> Earlier<'a> {
         });
         let state = |(lane, file): &(SampleFile, &ListedFile)| {
             let bytes = if let Found::AtHand { bytes, .. } = file.found { bytes } else { None };
-            (file.address, bytes, lane.version, file.stated.clone())
+            (file.address, bytes, lane.version, file.stated.clone(), file.contents)
         };
         let input = Hash::of_value("assay sample input", &(dataset, Vec::from_iter(sent.iter().map(state))));
         let paths = dataset

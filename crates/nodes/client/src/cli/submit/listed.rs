@@ -17,7 +17,7 @@ use assay_program::{
 
 use super::{Session, Submit, samples::until_quota_allows};
 use crate::{
-    Error, JobRequest, LocalFile, ReadOptions,
+    Error, JobRequest, LocalFile, ReadOptions, TidewaterPlanner,
     cli::given::GivenInput,
     input::{StatedChecksums, names},
 };
@@ -36,6 +36,8 @@ pub(super) struct ListedFile {
     pub found: Found,
     /// Its place among the sample's lanes, if it is one of them.
     pub lane: Option<usize>,
+    /// What it holds, if it has been read to find that out.
+    pub contents: Option<FileContents>,
 }
 
 /// What is at a file's address now.
@@ -63,6 +65,7 @@ impl ListedFile {
             path,
             found,
             lane: None,
+            contents: None,
         };
         if !names::is_remote(path) {
             let is_gone = || path.metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound);
@@ -80,7 +83,7 @@ impl ListedFile {
         };
         match measure(session, path).await {
             Ok(found) => found.into_iter().map(served).collect(),
-            Err(why) if matches!(why.downcast_ref(), Some(Error::Refused(_))) => {
+            Err(why) if matches!(why.downcast_ref(), Some(it @ Error::Refused(_)) if !it.is_transient()) => {
                 vec![file(path.into(), Found::Gone(format!("{why:#}")))]
             }
             Err(why) => vec![file(path.into(), Found::Unfit(format!("{why:#}")))],
@@ -165,7 +168,10 @@ impl Submit {
             }
             let by_checksum = !is_remote && !is_pipe && alike.iter().all(|it| it.sha256.is_some());
             match self.read_contents((session, study), &file.path, stated, by_checksum).await {
-                Ok(read) => file.take_lane(lanes, &mut is_taken, |lane| read.is_known_as(&lane.contents)),
+                Ok(read) => {
+                    file.contents = Some(read);
+                    file.take_lane(lanes, &mut is_taken, |lane| read.is_known_as(&lane.contents));
+                }
                 Err(why) => file.found = Found::Unfit(format!("{why:#}")),
             }
             if is_pipe && file.lane.is_none() && matches!(file.found, Found::AtHand { .. }) {
@@ -228,7 +234,8 @@ impl Submit {
             );
         }
         let request = JobRequest {
-            plan: Box::new(self.kmer_planner()?),
+            // No option changes what a file holds, and one that masks qualities could refuse it.
+            plan: Box::new(TidewaterPlanner { params: Default::default(), ..self.kmer_planner()? }),
             input: GivenInput::of_files(&[path.into()])?.inspect(session.grid, None).await?,
             datasets: Vec::new(),
             room: Default::default(),

@@ -11,8 +11,9 @@ use assay_api::{
     StudyStatus,
 };
 use assay_commitment::Hash;
-use assay_program::{SampleFile, UnsentFile, refused_name};
+use assay_program::{SampleFile, UnsentFile, key_in_study, refused_name};
 use assay_sandbox::SampleSheet;
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 
 use super::{
@@ -30,6 +31,8 @@ use crate::{
 
 /// The first format in which a sheet is a conditional change.
 const FORMAT_WITH_SHEETS: u32 = 9;
+/// How many of one sample's URLs are looked up at once.
+const FILES_AT_ONCE: usize = 4;
 
 /// The study that a sheet is for, as it was when the command began.
 pub(super) struct SheetStudy {
@@ -126,10 +129,9 @@ impl Submit {
             quality_offset: self.kmer_planner().ok().and_then(|it| it.params.quality_offset),
         };
 
-        let mut files = Vec::new();
-        for path in paths.iter().flatten().filter(|_| copied.is_none()) {
-            files.extend(ListedFile::find(session, &sample, path, &stated).await);
-        }
+        let own = stream::iter(paths.iter().flatten().filter(|_| copied.is_none()));
+        let found = own.map(|path| ListedFile::find(session, &sample, path, &stated));
+        let mut files = found.buffered(FILES_AT_ONCE).concat().await;
         if let Some(id) = study.id {
             let unsent = if self.drop_unsent { &[][..] } else { &earlier.row.unsent };
             self.recognise((session, id), (&mut files, &stated), earlier.lanes(), unsent).await;
@@ -225,8 +227,16 @@ impl SheetStudy {
         let asked = |change: &SheetRow| SheetRow { files: Vec::new(), settles: Vec::new(), ..change.clone() };
         let sheet = self.sheet(rows.iter().flat_map(|row| &row.change).map(asked).collect());
         let mut refused = client.ask_study(id, &sheet).await?.refused;
-        for row in rows.iter_mut().filter(|row| matches!(row.work, Ok(Work::Count(..)))) {
-            refused.remove(&row.sample).into_iter().for_each(|why| row.work = Err(anyhow!(why)));
+        for row in rows {
+            let Ok(Work::Count(request, _)) = &row.work else { continue };
+            let (Some(why), Some(InStudy { key, .. })) = (refused.remove(&row.sample), &request.in_study)
+            else {
+                continue;
+            };
+            // Another run of the same command may have made its job, and the sample may be just as this one wants it.
+            if client.key_use(&key_in_study(id, key)).await?.is_none() {
+                row.work = Err(anyhow!(why));
+            }
         }
         Ok(())
     }

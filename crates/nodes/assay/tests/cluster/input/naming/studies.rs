@@ -119,10 +119,11 @@ fn kept_reads_are_pooled_and_counted_at_another_k_with_no_file_at_hand() {
     scene.added("ann,a.fq,x bo,s3://lab/b.fq,x", "--keep-input");
     scene.added("ann,c.fq,x bo,s3://lab/b.fq,x", "");
     scene.run("rm ?.fq");
-    assert_eq!(scene.job("study:march").root, pooled);
+    scene.write("list", "study:march\n");
+    assert_eq!([scene.job("study:march").root, scene.job("@list").root], [pooled; 2]);
     for _ in 0..2 {
         scene.run("assay job submit --wait --k 21 --name march21 --samples study:march");
-        assert_eq!((scene.study("march21"), scene.job_count()), ((1, at_21.into()), 6));
+        assert_eq!((scene.study("march21"), scene.job_count()), ((1, at_21.into()), 7));
     }
     // A result that is gone is counted again from its reads.
     let before = scene.study("march").1;
@@ -254,9 +255,42 @@ fn a_folder_that_was_fetched_in_part_is_completed_and_no_change_to_it_is_overwri
     assert!(scene.refusal("assay study fetch march --out changed").contains("is not empty"));
     scene.run("assay study fetch march --out part --only summary.json; ls part/samples/bo/summary.json");
     assert!(scene.refusal("assay result verify part").contains("is missing"));
+    let second = "mkdir -p held/.assay-partial; exec 9> held/.assay-partial/lock; flock 9; assay study fetch march --out held";
+    assert!(scene.refusal(second).contains("another fetch"));
     // A kill leaves this.
     scene.run("mkdir -p part/samples/ann/.assay-partial/files/graph");
     scene.run("assay study fetch march --out part && assay result verify part && diff -r whole part");
+}
+
+#[test]
+fn a_studys_fetch_that_has_begun_outlasts_an_outage() {
+    let mut scene = Scene::new(1);
+    let names = Vec::from_iter((10..50).map(|number| format!("s{number}")));
+    (10..).zip(&names).for_each(|(seed, name)| scene.write(name, &seeded::fastq(seed, 4)));
+    scene.added(&Vec::from_iter(names.iter().map(|name| format!("{name},{name},x"))).join(" "), "");
+    let fetch =
+        format!("exec {:?} study fetch march --out whole", scene.cluster.command([""; 0]).get_program());
+    let mut fetch = scene.bash(&fetch).stdout(std::process::Stdio::null()).spawn().unwrap();
+    // The ninth sample begins only once another has come.
+    while !scene.path("whole/samples/s18").exists() {
+        assert!(fetch.try_wait().unwrap().is_none_or(|it| it.success()));
+        std::thread::yield_now();
+    }
+    scene.cluster.kill("coordinator-0");
+    // This returns when a client that does not wait has given up.
+    scene.refusal("assay study list || assay study list");
+    scene.cluster.restart("coordinator-0").unwrap();
+    assert!(fetch.wait().unwrap().success());
+    scene.run("assay result verify whole");
+}
+
+#[test]
+fn a_parameter_cannot_spell_a_line_end() {
+    let scene = Scene::new(1);
+    let study = assay_api::NewStudy { name: "march".into(), params: r#"{"k\n1":31}"#.into() };
+    assert!(
+        block_on(scene.cluster.client().open_study(&study)).unwrap_err().to_string().contains("printable")
+    );
 }
 
 #[test]

@@ -61,6 +61,7 @@ fn a_study_that_is_deleted_stays_so_and_leaves_nothing_of_a_sheet_that_was_under
 fn the_files_of_a_sheet_that_was_killed_are_not_forgotten() {
     let scene = Scene::new(1);
     assert!(!scene.add_around("ann,a.fq,x", "--keep-input", "kill -9 $sheet").1);
+    assert!(scene.refusal("assay study wait march").contains("no sheet of the study has ended"));
     scene.refused("ann,b.fq,x", "--keep-input", "an earlier sheet gave it a.fq");
     scene.added("ann,a.fq,x ann,b.fq,x", "--keep-input");
     assert_eq!(scene.study("march"), (1, scene.counts(["a.fq b.fq"])));
