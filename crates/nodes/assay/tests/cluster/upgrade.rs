@@ -161,6 +161,23 @@ fn a_study_of_the_previous_release_grows_after_the_upgrade() {
 }
 
 #[test]
+fn the_previous_client_makes_a_study_of_older_jobs_whose_folders_are_not_published_unasked() {
+    let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 2", "100K");
+    let sheet = grid.cluster.dir().join("sheet.csv");
+    fs::write(&sheet, format!("sample,file\nann,{}\n", grid.reads.file.display())).unwrap();
+    let words = ["job", "submit", "--wait", "--name", "march", "--samples", sheet.to_str().unwrap()];
+    let jobs = grid.cluster.command(words).succeed().unwrap();
+    grid.install_on_host(0, &assay());
+    grid.activate().unwrap();
+
+    let (mut previous, manifest) = (LAST.program().command(words), grid.cluster.manifest());
+    previous.env("ASSAY_API", manifest.api.join(",")).env("ASSAY_TOKEN", &manifest.token);
+    assert_eq!([previous.succeed().unwrap(), grid.new_client(words).succeed().unwrap()], [&*jobs; 2]);
+    let refusal = grid.new_client(["study", "publish", "march"]).succeed().unwrap_err();
+    assert!(refusal.to_string().contains("local folders"), "{refusal}");
+}
+
+#[test]
 fn no_store_is_saved_while_it_is_being_migrated() {
     let mut grid = Upgrade::new("--coordinators 1 --notaries 1 --workers 0", "100K");
     grid.install_on_host(0, &assay());

@@ -270,7 +270,8 @@ impl SheetStudy {
         let mut unkept = 0;
         for row in rows {
             if let Ok(Work::Count(request, input)) = &row.work {
-                if !request.reads_kept() || row.change.as_ref().is_some_and(|it| it.replaces) {
+                let kept = self.samples.get(&row.sample).and_then(|it| it.dataset).map(names::of_dataset);
+                if request.files.first() != kept.as_ref() {
                     staying.remove(&row.sample);
                 }
                 unkept += u64::from(input.is_some() && !request.keep_input);

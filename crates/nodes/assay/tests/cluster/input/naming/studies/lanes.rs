@@ -82,6 +82,18 @@ fn no_sheet_passes_over_a_lane_that_was_refused_or_brings_back_one_that_was_canc
 }
 
 #[test]
+fn a_lane_whose_reads_were_deleted_is_sent_again_beside_those_that_are_kept() {
+    let scene = Scene::new(1);
+    let expected = scene.counts(["a.fq b.fq c.fq"]);
+    scene.added("ann,a.fq,x", "--keep-input");
+    scene.added("ann,b.fq,x", "");
+    let dataset = scene.json("job status march-ann")["dataset"].take();
+    scene.run(&format!("rm a.fq; assay dataset delete {}", dataset.as_str().unwrap()));
+    scene.added("ann,b.fq,x ann,c.fq,x", "");
+    assert_eq!(scene.study("march").1, expected);
+}
+
+#[test]
 fn a_sample_is_counted_with_the_quality_offset_that_was_given() {
     let scene = Scene::new(1);
     scene.run("sed '4~4{s/./h/g;s/h/B/}' a.fq > old.fq");
