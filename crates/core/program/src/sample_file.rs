@@ -58,6 +58,13 @@ impl FileContents {
         Self { bytes: read.bytes, sha256: read.sha256, fingerprint }
     }
 
+    /// Whether the two are known to differ. Nothing is known of the default.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let share_a_kind =
+            self.sha256.and(other.sha256).is_some() || self.fingerprint.and(other.fingerprint).is_some();
+        share_a_kind && !self.is_known_as(other) || *self != Self::default() && self.bytes != other.bytes
+    }
+
     /// Whether a hash shows the two to be the same. An equal size never does, unless it is 0.
     pub fn is_known_as(&self, other: &Self) -> bool {
         self.bytes == other.bytes

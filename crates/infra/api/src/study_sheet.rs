@@ -75,7 +75,7 @@ pub struct SheetRow {
     /// When settling: the job that has all its files.
     #[schema(value_type = Option<String>)]
     pub job: Option<JobId>,
-    /// When settling: one for each file of that job, in order. The grid fills their contents in.
+    /// When settling: one for each file of that job, in order. The grid compares what is given of their contents, and fills the rest in.
     #[schema(value_type = Vec<Object>)]
     pub files: Vec<SampleFile>,
     /// When settling: the addresses of the unsent files that the job has, or that are given up.

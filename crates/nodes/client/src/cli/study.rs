@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
 
-pub(super) use self::show::headline;
+pub(super) use self::show::{headline, warn_of_unsent};
 use super::{
     TimedOut,
     connect::{GridArgs, GridKeyArgs},
@@ -179,6 +179,7 @@ async fn wait(client: &Client, text: &str, timeout: Option<Duration>, output: Pr
     };
     progress.finish_and_clear();
     output.print(&status, headline(&status.summary))?;
+    warn_of_unsent(&status.unsent);
     ensure!(
         status.summary.version > 0,
         "no sheet of the study has ended yet. If one was stopped, submit it again"
@@ -292,7 +293,8 @@ pub(super) async fn expand(
             expanded.push(name.clone());
             continue;
         };
-        let StudyStatus { summary: study, samples, .. } = client.study(text).await?;
+        let StudyStatus { summary: study, samples, unsent, .. } = client.study(text).await?;
+        warn_of_unsent(&unsent);
         let (lacking, samples): (Vec<_>, Vec<_>) =
             samples.iter().partition(|it| it.state == SampleState::Lacking && kept_input(it).is_err());
         ensure!(!samples.is_empty(), "study {text} has no sample with reads");

@@ -102,6 +102,16 @@ pub fn lacking<'a>(samples: impl Iterator<Item = (&'a str, &'a str)>) -> Option<
     (all > 0).then(|| format!("the study lacks {}: {named}", count(all as u64, "sample")))
 }
 
+/// A version has what it lists, but a sheet that is under way, or that failed, has asked for more.
+pub fn warn_of_unsent(unsent: &BTreeMap<String, Vec<String>>) {
+    if let Some(first) = unsent.keys().next() {
+        let samples = count(unsent.len() as u64, "sample");
+        eprintln!(
+            "warning: this version does not have all the files that were asked for, for {samples} such as {first}. `assay study status` lists them."
+        );
+    }
+}
+
 pub fn warn_of_lacking(study: &StudyManifest) {
     if let Some(lacking) = lacking(study.lacking.iter().map(|it| (&*it.name, &*it.reason))) {
         eprintln!("warning: {lacking}");

@@ -80,7 +80,8 @@ impl<'a> Earlier<'a> {
         let Some(first) = unlisted.next() else { return Ok(()) };
         let more = Some(unlisted.count()).filter(|&more| more > 0).map(|more| format!(" and {more} more"));
         bail!(
-            "an earlier sheet gave it {}{}, which no job has counted. List that too, or give --drop-unsent to do without it",
+            "an earlier sheet gave it {}{}, which no job has counted. If that is missing from this sheet, list it. If this sheet \
+             has all that the sample still needs, give --drop-unsent",
             first.name,
             more.unwrap_or_default()
         )
@@ -151,15 +152,14 @@ impl<'a> Earlier<'a> {
         let mut all = Vec::from_iter(places.iter().map(|&at| staying[at].0.clone()));
         let mut sent = Vec::from_iter(new.into_iter().map(|file| (file.record(SampleFile::default()), file)));
         for (_, (lane, file)) in staying.drain(..).enumerate().filter(|(at, _)| !places.contains(at)) {
-            let Some(file) = file.filter(|it| matches!(it.found, Found::AtHand { .. })) else {
+            let Some(file) = file.filter(|it| it.can_be_sent_again()) else {
                 bail!(
                     "it must be counted again and its earlier reads are not kept, so the sheet needs {} too, and that must be \
                      readable. To count it without that, list only the other files, and give --replace",
                     lane.name
                 );
             };
-            // Only what is stated now will be compared with what is read now.
-            sent.push((file.record(SampleFile { addresses: lane.addresses, ..Default::default() }), file));
+            sent.push((lane, file));
         }
         sent.sort_by(|(_, one), (_, other)| {
             (one.path.file_name(), one.address).cmp(&(other.path.file_name(), other.address))

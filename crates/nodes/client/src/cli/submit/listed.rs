@@ -24,6 +24,8 @@ use crate::{
 
 /// How many of the places at which a file has been found are remembered.
 const ADDRESSES_MAX: usize = 8;
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 /// One file of a row.
 pub(super) struct ListedFile {
@@ -31,6 +33,8 @@ pub(super) struct ListedFile {
     /// What messages call it.
     pub name: String,
     pub address: Hash,
+    /// Where it leads, if it is a link. That may be pointed at each new run.
+    target: Option<Hash>,
     /// The checksums that the sheet states for it.
     pub stated: Vec<String>,
     pub found: Found,
@@ -61,6 +65,7 @@ impl ListedFile {
         let file = |path: PathBuf, found| Self {
             name: refused_name(&path.to_string_lossy()),
             address: address(sample, &path),
+            target: target_of(&path).map(|target| address(sample, &target)),
             stated: stated.get(&path).into_iter().flat_map(|it| it.digests()).map(str::to_owned).collect(),
             path,
             found,
@@ -90,6 +95,11 @@ impl ListedFile {
         }
     }
 
+    /// For a file that has been recognised. A pipe has been read to its end for that.
+    pub fn can_be_sent_again(&self) -> bool {
+        matches!(self.found, Found::AtHand { bytes, .. } if bytes.is_some() || names::is_remote(&self.path))
+    }
+
     pub fn unsent(&self) -> UnsentFile {
         UnsentFile { name: self.name.clone(), address: self.address }
     }
@@ -103,8 +113,8 @@ impl ListedFile {
     /// What the study is to remember of it, given what it does already.
     pub fn record(&self, mut lane: SampleFile) -> SampleFile {
         if let Found::AtHand { version, .. } = self.found {
-            lane.addresses.retain(|address| *address != self.address);
-            lane.addresses.push(self.address);
+            lane.addresses.retain(|&address| address != self.address && Some(address) != self.target);
+            lane.addresses.extend(self.target.into_iter().chain([self.address]));
             lane.addresses.drain(..lane.addresses.len().saturating_sub(ADDRESSES_MAX));
             lane.checksums.extend(Vec::from_iter(self.uncompared(&lane).cloned()));
             lane.version = version.or(lane.version);
@@ -122,7 +132,7 @@ impl ListedFile {
     /// Whether it was counted at exactly this address. All that 0.9.0 recorded is the name as it was typed, with no query.
     fn was_counted_as(&self, lane: &SampleFile) -> bool {
         let has_query = || names::is_url(&self.path) && whole_address(&self.path) != self.name;
-        lane.addresses.contains(&self.address)
+        lane.addresses.contains(&self.target.unwrap_or(self.address))
             || lane.addresses.is_empty() && lane.name == self.name && !has_query()
     }
 
@@ -261,6 +271,12 @@ async fn measure(session: &Session<'_>, name: &Path) -> anyhow::Result<Vec<Remot
     given.inspect(session.grid, None).await?;
     let urls = Vec::from_iter(given.names.iter().map(|name| name.display().to_string()));
     Ok(session.client.measure(&urls).await?.files)
+}
+
+/// Where a link ends, whether or not a file is there.
+fn target_of(link: &Path) -> Option<PathBuf> {
+    let next = |link: &PathBuf| Some(link.with_file_name(link.read_link().ok()?));
+    std::iter::successors(next(&link.into()), next).take(LINKS_MAX).last()
 }
 
 /// What the grid learns of a file's address, which may have a token or a person's name.

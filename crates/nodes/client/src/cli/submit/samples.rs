@@ -166,12 +166,12 @@ impl Submit {
         if let [first, others @ ..] = &refusals[..]
             && (study.is_none() || refusals.len() == rows.len())
         {
-            ensure!(!others.is_empty(), "{first}");
-            bail!(
-                "{first}\n{} of {} cannot be submitted, so nothing was",
-                refusals.len(),
-                count(rows.len() as u64, "sample")
-            );
+            let all = (!others.is_empty()).then(|| {
+                format!("\n{} of {} cannot be submitted.", refusals.len(), count(rows.len() as u64, "sample"))
+            });
+            let forgotten =
+                study.map(|_| "\nNothing was recorded, so a later sheet will not ask for these files.");
+            bail!("{first}{}{}", all.unwrap_or_default(), forgotten.unwrap_or_default());
         }
         let (mut local, mut urls) = (Vec::new(), Vec::new());
         for row in rows {

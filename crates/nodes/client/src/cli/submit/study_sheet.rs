@@ -11,7 +11,7 @@ use assay_api::{
     StudyStatus,
 };
 use assay_commitment::Hash;
-use assay_program::{SampleFile, UnsentFile, key_in_study, refused_name};
+use assay_program::{InputSummary, SampleFile, UnsentFile, key_in_study, refused_name};
 use assay_sandbox::SampleSheet;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
@@ -85,8 +85,9 @@ impl Submit {
         if self.name.is_none() {
             return Err(UsageError("give the new study a --name".into()).into());
         }
-        let StudyStatus { summary, samples, rows, .. } =
+        let StudyStatus { summary, samples, rows, unsent, .. } =
             client.study_with(study, StudyQuery { to_change: false, files: true }).await?;
+        study::warn_of_unsent(&unsent);
         let listed = |sample: SampleStatus| {
             let recorded =
                 rows.get(&sample.name).and_then(|row| row.jobs.iter().find(|it| Some(it.job) == sample.job));
@@ -284,7 +285,14 @@ impl SheetStudy {
                 &format!("the study has kept reads, but without --keep-input those of {unkept} will not be."),
             );
         }
-        session.read.add_stored(staying.into_values().flat_map(|sample| sample.files.clone()));
+        // A result's file keeps its name, by which equal outputs are told from repeats.
+        let named = |sample: &str, file: &InputSummary| match names::is_stored(file.name.as_ref()) {
+            true => file.clone(),
+            false => InputSummary { name: format!("sample {sample}'s {}", file.name), ..file.clone() },
+        };
+        session.read.add_stored(
+            staying.into_values().flat_map(|it| it.files.iter().map(|file| named(&it.name, file))),
+        );
     }
 
     fn sheet(&self, rows: Vec<SheetRow>) -> Sheet {

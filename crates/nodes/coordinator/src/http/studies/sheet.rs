@@ -189,13 +189,19 @@ fn settled(row: SheetRow) -> Result<SettledRow, Problem> {
     Ok(SettledRow { read, fields, outcome })
 }
 
-/// A job becomes a sample's only if it has read as many files as were asked for.
+/// A job becomes a sample's only if it has read the files that were asked for. One may have changed since the sheet looked at it.
 fn fill_in_contents(ledger: &Ledger, new: &mut RowJob) -> Result<(), String> {
     let read = &ledger.job(new.job).expect("it has been checked").inputs;
     if read.len() != new.files.len() {
         return Err(format!("job {} has read {} files, and not {}", new.job, read.len(), new.files.len()));
     }
-    new.files.iter_mut().zip(read.iter()).for_each(|(file, read)| file.contents = FileContents::of(read));
+    for (file, read) in new.files.iter_mut().zip(read.iter()) {
+        let contents = FileContents::of(read);
+        if file.contents.contradicts(&contents) {
+            return Err(format!("{} has changed while the sheet was being submitted", read.shown().name));
+        }
+        file.contents = FileContents { sha256: contents.sha256.or(file.contents.sha256), ..contents };
+    }
     Ok(())
 }
 

@@ -3,10 +3,11 @@
 use super::*;
 
 impl Scene {
-    /// Submits these rows and then the sample "slow", whose upload lasts until the commands of `meanwhile` have ended. They may name
+    /// Submits these rows and then, unless they have it, the sample "slow", whose upload lasts until the commands of `meanwhile` have ended. They may name
     /// the sheet's process as `$sheet`. Returns what the sheet said, and whether it succeeded.
     fn add_around(&self, rows: &str, flags: &str, meanwhile: &str) -> (String, bool) {
-        self.write("slow.csv", &format!("sample,file,site\n{}\nslow,slow.fq,\n", rows.replace(' ', "\n")));
+        let slow = if rows.contains("slow") { "" } else { "slow,slow.fq,\n" };
+        self.write("slow.csv", &format!("sample,file,site\n{}\n{slow}", rows.replace(' ', "\n")));
         self.write("slow.txt", &seeded::fastq(9, 4));
         let assay = self.cluster.command([""; 0]).get_program().to_owned();
         let code = self.run(&format!(
@@ -55,6 +56,16 @@ fn a_study_that_is_deleted_stays_so_and_leaves_nothing_of_a_sheet_that_was_under
         let quotas = block_on(scene.cluster.client().quotas()).unwrap();
         assert!(quotas.iter().all(|usage| usage.uploads.is_empty() && usage.jobs == 0), "{quotas:?}");
     }
+}
+
+#[test]
+fn a_lane_that_is_overwritten_after_the_check_takes_no_ones_place() {
+    let scene = Scene::new(1);
+    scene.added("zoe,a.fq,x", "");
+    let before = scene.study("march").1;
+    let (said, has_succeeded) = scene.add_around("slow,slow.fq, zoe,a.fq,y zoe,b.fq,y", "", "cp c.fq a.fq");
+    assert!(!has_succeeded && said.contains("a.fq has changed while"), "{said}");
+    assert_eq!((scene.study("march").1[0], scene.sites()), (before[0], "zoe=x slow=null".into()));
 }
 
 #[test]

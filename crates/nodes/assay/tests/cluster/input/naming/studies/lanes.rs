@@ -37,6 +37,13 @@ fn a_file_is_known_by_its_contents_and_one_that_is_gone_by_its_whole_address() {
     scene.added("ann,3/../1/r.fq, ann,2/r.fq,", "");
     assert_eq!(scene.study("march"), (2, vec![ab]));
 
+    scene.run("cp a.fq first.fq; ln -s first.fq latest.fq");
+    scene.added("ann,latest.fq,", "");
+    scene.run("rm first.fq");
+    scene.added("ann,latest.fq,", "");
+    scene.run("ln -sf unmounted/second.fq latest.fq");
+    scene.refused("ann,latest.fq,", "", "cannot read latest.fq");
+
     // A URL whose reads have the size of the earlier ones, and then one that is gone.
     let rows = "bo,s3://lab/c.fq,x";
     scene.added(rows, "--keep-input");
