@@ -42,7 +42,7 @@ class Grid:
 
         The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `trim_adapters=True`, `trim_tails=True`, `name="harbour"`,
         `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset or a Study may stand among the files.
-        `from_command="samtools fastq a.cram"`, or a list of such lines, reads programs' output if they succeed.
+        `from_command="lz4 -dc a.fq.lz4"`, or a list of such lines, reads programs' output if they succeed.
         With a `key`, calling this again resumes the upload, and never makes a second job.
         """
         if options.get("samples") is not None and options.get("pipeline") is None:

@@ -242,6 +242,13 @@ impl InputFile {
         (self.on_warning)(format!("{}: {warning}", self.name));
     }
 
+    /// Words a reason to refuse the file that its submitter may overrule, for its [summary](crate::InputSummary::doubted). The refusal
+    /// comes only once all is read, so this is said at once too.
+    pub fn doubt(&self, cause: &str) -> String {
+        self.warn(cause);
+        format!("{}: {cause}", self.name)
+    }
+
     /// The error for contents that cannot be used.
     pub fn malformed(&self, place: impl Into<String>, cause: impl Into<String>) -> CutError {
         CutError::Malformed { file: self.name.clone(), place: place.into(), cause: cause.into() }

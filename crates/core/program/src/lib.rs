@@ -9,12 +9,15 @@
 
 #![warn(missing_docs)]
 
+pub mod advice;
 mod checksum;
+mod checksum_lists;
 mod cut;
 mod division;
 mod fingerprint;
 mod idle_cores;
 mod input;
+mod observed;
 mod parallel;
 mod preemption;
 mod program;
@@ -29,6 +32,7 @@ mod tally;
 pub mod text;
 
 pub use checksum::{PartialSha256, Sha256};
+pub use checksum_lists::{ChecksumHasher, ChecksumList};
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
@@ -39,6 +43,7 @@ pub use input::{
     shown_name, stem_and_ending, without_folders,
 };
 pub use input::{has_url_secret, widened, without_url_secrets};
+pub use observed::Observed;
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};

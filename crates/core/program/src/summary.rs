@@ -28,6 +28,9 @@ pub struct InputSummary {
     /// the machine that did that has it.
     #[serde(skip)]
     pub content_sum: ContentSum,
+    /// Only the command that has had the file read has this.
+    #[serde(skip)]
+    pub observed: crate::Observed,
 }
 
 impl InputSummary {
@@ -58,6 +61,12 @@ impl InputSummary {
         }
     }
 
+    /// The same, with a [doubt](InputFile::doubt), unless it has one already.
+    pub fn doubted(mut self, doubt: Option<String>) -> Self {
+        self.observed.doubt = self.observed.doubt.or(doubt);
+        self
+    }
+
     /// Whether it has records, but no fingerprint of them.
     pub fn lacks_fingerprints(&self) -> bool {
         self.records > 0 && self.fingerprints.is_empty()
@@ -85,6 +94,7 @@ impl InputSummary {
         self.bytes += other.bytes;
         self.records += other.records;
         self.content_sum += other.content_sum;
+        self.observed.add(&other.observed);
         self.sha256 = self.sha256.or(other.sha256);
     }
 }

@@ -14,6 +14,7 @@ mod contents;
 pub(crate) mod decode;
 mod decoded;
 pub(crate) mod decoder_slots;
+mod error_page;
 mod junk;
 mod read_ahead;
 pub(crate) mod split;
@@ -24,7 +25,7 @@ use memchr::{memchr, memchr3};
 
 use self::blanks::{HeldBlanks, is_blank};
 pub use self::{bam::BamQualities, contents::InputContents};
-use crate::{CutError, Fingerprinter, InputSummary};
+use crate::{CutError, Fingerprinter, InputSummary, Observed, advice, observed::FirstRead};
 
 /// Editors on Windows begin a file with it, and `cat` then leaves it between records.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -77,9 +78,9 @@ pub fn read_records(
 ) -> Result<InputSummary, CutError> {
     let (blanks, fingerprint) = Default::default();
     let mut parser = Parser { contents, line: 1, is_line_ended: true, blanks, fingerprint, records };
-    let count = parser.all(only)?;
+    let (count, observed) = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);
-    Ok(parser.contents.summary(count).fingerprinted(parser.fingerprint))
+    Ok(InputSummary { observed, ..parser.contents.summary(count) }.fingerprinted(parser.fingerprint))
 }
 
 struct Parser<'a, R> {
@@ -94,7 +95,7 @@ struct Parser<'a, R> {
 }
 
 impl<R: Records> Parser<'_, R> {
-    fn all(&mut self, only: Option<SequenceFormat>) -> Result<u64, CutError> {
+    fn all(&mut self, only: Option<SequenceFormat>) -> Result<(u64, Observed), CutError> {
         self.refuse_lookalikes()?;
         let unexpected = match only {
             None if self.contents.file.is_member => {
@@ -110,12 +111,23 @@ impl<R: Records> Parser<'_, R> {
                 return Err(self.malformed(self.line, unexpected));
             }
         }
-        match (self.skip_blank_lines(unexpected)?, only) {
-            (None, _) => Ok(0),
-            (Some(b'>'), None | Some(SequenceFormat::Fasta)) => self.fasta(),
-            (Some(b'@'), None | Some(SequenceFormat::Fastq)) => self.fastq(),
-            (Some(_), _) => Err(self.malformed(self.line, unexpected)),
-        }
+        let (first, reads) = match (self.skip_blank_lines(unexpected)?, only) {
+            (None, _) => (None, 0),
+            (Some(b'>'), None | Some(SequenceFormat::Fasta)) => {
+                return Ok((self.fasta()?, Observed::default()));
+            }
+            (Some(b'@'), None | Some(SequenceFormat::Fastq)) => (self.first_read(), self.fastq()?),
+            (Some(_), _) => return Err(self.malformed(self.line, unexpected)),
+        };
+        Ok((reads, Observed::of_fastq(&self.contents.file.name, reads, first)))
+    }
+
+    /// Call it at the first header. The first buffer has at least 512 bytes of the text.
+    fn first_read(&mut self) -> Option<FirstRead> {
+        let is_first = self.contents.is_first();
+        let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
+        let head = &buffer[..buffer.len().min(archive::Archive::HEAD_BYTES)];
+        is_first.then(|| FirstRead::of(&head[..memchr(b'\n', head).unwrap_or(head.len())]))
     }
 
     /// Names the files that would otherwise be taken for malformed FASTQ.
@@ -126,18 +138,16 @@ impl<R: Records> Parser<'_, R> {
         self.contents.require_decoded_text()?;
         let head = self.contents.text.fill_buf().expect("peeking filled the buffer");
         if head.starts_with(b"@HD\tVN:") || head.starts_with(b"@SQ\tSN:") {
-            return Err(self.malformed(1, "is SAM; read it with --from-command 'samtools fastq FILE'"));
+            return Err(self.malformed(1, "is SAM, in which samtools may not see a cut. Once you know it to be whole, convert it to BAM"));
         }
         // These have no magic number, and only where reads are due can they be told from other data.
-        let advice = match head {
-            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => {
-                "is compressed with zlib; read it with --from-command 'pigz -dc FILE'"
-            }
+        let (format, advice) = match head {
+            [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => ("zlib", advice::ZLIB),
             // Its properties, its dictionary's size, and a length that is not known.
-            [..=224, 0, _, _, _, rest @ ..] if rest.starts_with(&[0xff; 8]) => contents::LZMA_ADVICE,
+            [..=224, 0, _, _, _, rest @ ..] if rest.starts_with(&[0xff; 8]) => ("LZMA", advice::XZ),
             _ => return Ok(()),
         };
-        Err(self.malformed(1, advice))
+        Err(self.malformed(1, &format!("is compressed with {format}; {advice}")))
     }
 
     fn fasta(&mut self) -> Result<u64, CutError> {

@@ -106,6 +106,7 @@ fn each_member_is_a_file_of_its_own_and_notes_are_left_out_aloud() {
         ("empty.fq", b""),
         (&long, &gzip(b">c\nTT\n")),
         ("sums.txt", b"d41d8cd9  empty.fq\n"),
+        ("qc.txt", b"##FastQC\t0.12.1\n>>Overrepresented sequences\twarn\nGATTACA\t9\n"),
         ("._d.fa", b">d\nG\n"),
     ];
     for bytes in every_form(members).into_iter().chain([zstd::encode_all(&tar(members)[..], 1).unwrap()]) {
@@ -113,7 +114,7 @@ fn each_member_is_a_file_of_its_own_and_notes_are_left_out_aloud() {
         let told = warnings.clone();
         let all = file(&bytes).on_warning(move |warning| told.lock().unwrap().push(warning));
         assert_eq!(read(&all).unwrap(), "GATTACA CCAT TT G ");
-        assert_eq!(*warnings.lock().unwrap(), ["all: left out, as no reads: README.md, sums.txt"]);
+        assert_eq!(*warnings.lock().unwrap(), ["all: left out, as no reads: README.md, sums.txt, qc.txt"]);
 
         let (all, mut reads) = (all.with_checksum(true), Sequences(Vec::new()));
         let summary = InputContents::read_sequences(&all, |it| read_records(it, None, &mut reads)).unwrap();
@@ -145,7 +146,10 @@ fn what_may_hold_reads_is_never_left_out() {
     for (kind, cause) in
         [(EntryType::Symlink, "a link"), (EntryType::Link, "a link"), (EntryType::Fifo, "no ordinary")]
     {
-        expect_refusal(file(&tar_ending_with(kind, &[TWO[0], ("b.fq", b"")])), cause);
+        for name in ["b.fq", "s_1_2_sequence.txt"] {
+            expect_refusal(file(&tar_ending_with(kind, &[TWO[0], (name, b"")])), cause);
+        }
+        assert!(read(&file(&tar_ending_with(kind, &[TWO[0], ("README.txt", b"")]))).is_ok());
     }
     every_form(&[("README", b"Soon.\n")])
         .iter()
@@ -205,6 +209,33 @@ fn a_tar_with_a_label_or_of_the_oldest_kind_is_read() {
 }
 
 #[test]
+fn a_size_is_found_behind_an_attribute_of_two_lines() {
+    let mut archive = tar::Builder::new(Vec::new());
+    let size = FASTQ.len().to_string();
+    archive.append_pax_extensions([("note", &b"lane 1\nrerun"[..]), ("size", size.as_bytes())]).unwrap();
+    let mut header = tar::Header::new_ustar();
+    header.set_size(0);
+    archive.append_data(&mut header, "a.fq", FASTQ).unwrap();
+    assert_eq!(read(&file(&archive.into_inner().unwrap())).unwrap(), "GATTACA ");
+}
+
+#[test]
+fn a_zip_member_whose_size_is_off_by_four_gibibytes_is_judged_by_its_checksum() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("a.fq"), FASTQ).unwrap();
+    let made =
+        std::process::Command::new("zip").args(["-q", "-fz", "a.zip", "a.fq"]).current_dir(&dir).status();
+    assert!(made.unwrap().success());
+    let mut bytes = std::fs::read(dir.path().join("a.zip")).unwrap();
+    let field = [&[1, 0, 8, 0][..], &(FASTQ.len() as u64).to_le_bytes()].concat();
+    let size = bytes.windows(12).rposition(|it| it == field).unwrap() + 4;
+    bytes[size + 4] = 1;
+    assert_eq!(read(&file(&bytes)).unwrap(), "GATTACA ");
+    bytes[size] += 1;
+    expect_refusal(file(&bytes), "does not have its size");
+}
+
+#[test]
 fn every_cut_is_refused_also_between_two_members() {
     for (form, bytes) in every_form(&TWO).iter().enumerate() {
         // A tar is whole once it has the first of its two blocks of zeros.
@@ -223,9 +254,14 @@ fn a_tar_whose_last_members_are_still_zeros_is_refused() {
     whole.truncate(3 * 10_240);
     expect_refusal(file(&whole), "unfinished download");
 
-    for record_bytes in [10_240, 64 << 10, 4 << 20] {
+    // These would fill a record of `tar -b 64`.
+    whole.resize(32 << 10, 0);
+    expect_refusal(file(&whole), "unfinished download");
+    expect_refusal(file(&[gzip(FASTQ), vec![0; 10_241]].concat()), "unfinished download");
+
+    for record_bytes in [512, 4096, 5120, 10_240] {
         // The end marker falls at each place in a record.
-        for blocks in (0..21).chain([123, 124, 125]).filter(|&blocks| blocks == 0 || record_bytes < 1 << 20) {
+        for blocks in 0..21 {
             let mut padded = tar(&[TWO[0], TWO[1], ("a.bai", &vec![1; 512 * blocks])]);
             padded.resize(padded.len().next_multiple_of(record_bytes), 0);
             assert_eq!(read(&file(&padded)).unwrap(), "GATTACA CCAT ");

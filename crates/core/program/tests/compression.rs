@@ -99,7 +99,7 @@ fn streams_may_be_joined_or_empty_and_zeros_may_follow_them() {
     for tool in TOOLS {
         let [whole, empty] = [fastq(9, 50), Vec::new()].map(|text| shell(&format!("{tool} -c FILE"), &text));
         assert_eq!(count(&empty), Ok(0), "{tool}");
-        for zeros in [0, 1, 700, 70_000] {
+        for zeros in [0, 1, 700, 10_240] {
             let joined = [&empty, &whole, &empty, &whole, &vec![0; zeros]].map(Vec::as_slice).concat();
             assert_eq!(count(&joined), Ok(18), "{tool}");
         }

@@ -145,7 +145,7 @@ pub fn check_stated_sound(input: &str, is_stated: bool, format: u32) -> Result<(
 /// Refuses a trusted pipe unless the grid's `format` can record it. A client checks it too, since a coordinator of 0.9.0 does not.
 pub fn check_can_trust_pipe(format: u32) -> Result<(), Problem> {
     let why = "a receipt cannot record --trust-pipe until the grid's operator has upgraded to 0.10.0 and run `assay cluster activate`. \
-               Give the pipe's program with --from-command";
+               Read it with --from-command";
     if format < 9 { Err(Cause::Invalid.because(why)) } else { Ok(()) }
 }
 

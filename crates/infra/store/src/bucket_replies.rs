@@ -57,6 +57,9 @@ impl HttpService for TolerantClient {
             return Ok(response);
         }
         drop_unreadable(response.headers_mut());
+        // `object_store` passes on no checksum, and an import compares them.
+        let headers = response.headers().clone();
+        response.extensions_mut().insert(headers);
         let wanted = text(request.headers(), RANGE).and_then(|range| bounds(range.strip_prefix("bytes=")?));
         let stated = text(response.headers(), CONTENT_LENGTH).and_then(|bytes| bytes.parse().ok());
         let bytes = match stated.or_else(|| bytes_in_range(response.headers())) {

@@ -3,7 +3,9 @@
 //! [`names`] knows how each kind is spelled. An [`InputSource`] is checked before anything is asked of the grid, and a
 //! [`MeasuredInput`] has its sizes. Other code need only know whether this machine reads it, or the notaries import it.
 
+mod beside;
 mod command;
+mod doubts;
 pub(crate) mod earlier;
 mod kept;
 mod measured;
@@ -19,12 +21,12 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_api::DatasetContents;
-use assay_program::{InputFile, StatedChecksum, read_saved_text, refused_name, shown_name};
+use assay_program::{InputFile, StatedChecksum, advice, read_saved_text, refused_name, shown_name};
 use indicatif::ProgressBar;
 
 pub use self::command::InputCommand;
-pub(crate) use self::measured::MeasuredInput;
 use self::names::{STDIN, is_remote, is_url};
+pub(crate) use self::{doubts::Waivers, measured::MeasuredInput};
 
 /// The checksums that a sample sheet gives its files.
 pub type StatedChecksums = BTreeMap<PathBuf, StatedChecksum>;
@@ -36,6 +38,7 @@ pub struct InputSource {
     pub(crate) files: Vec<LocalFile>,
     /// Objects in a bucket, and files on an archive or in results. Notaries read them, so they never pass through this machine.
     pub(crate) urls: Vec<String>,
+    waivers: Waivers,
 }
 
 /// A file or a pipe on this machine.
@@ -81,6 +84,7 @@ impl InputSource {
             return Ok(Self {
                 files: Vec::new(),
                 urls: names.iter().map(|name| name.display().to_string()).collect(),
+                waivers: Waivers::default(),
             });
         }
         ensure!(
@@ -89,7 +93,11 @@ impl InputSource {
         );
         let file = |name: &PathBuf| streamed(name).map_or_else(|| LocalFile::inspect(name), Ok);
         let outputs = (1..).zip(commands).map(|(number, command)| Ok(command.output(number)));
-        Ok(Self { files: names.iter().map(file).chain(outputs).collect::<Result<_, _>>()?, urls: Vec::new() })
+        Ok(Self {
+            files: names.iter().map(file).chain(outputs).collect::<Result<_, _>>()?,
+            urls: Vec::new(),
+            waivers: Waivers::default(),
+        })
     }
 
     /// What messages and the receipt call each file.
@@ -113,7 +121,7 @@ impl InputSource {
     }
 
     /// The name of a pipe whose writer's failure would go unseen, if it has one.
-    pub(crate) fn unwatched_pipe(&self) -> Option<&str> {
+    fn unwatched_pipe(&self) -> Option<&str> {
         let pipe = self.files.iter().find(|local| local.file.has_writer())?;
         Some(if pipe.file.name == STDIN { "the standard input" } else { &pipe.file.name })
     }
@@ -247,15 +255,14 @@ pub(crate) fn check_all_are_read<'a>(
 /// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
 fn advice_on_remote(name: &str) -> Option<String> {
     if name.starts_with("ftp://") {
-        return Some(format!("assay does not speak FTP. Use --from-command 'curl -fsSL {name}'"));
+        return Some(format!(
+            "assay does not speak FTP. Try the same address with https://, or {}",
+            advice::DOWNLOAD
+        ));
     }
     let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
     let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
-    is_run.then(|| {
-        format!(
-            "there is no such file. For an SRA run, use --from-command 'fasterq-dump --split-spot --stdout {name}'"
-        )
-    })
+    is_run.then(|| "there is no such file. For an SRA run, give the addresses of its FASTQ files at ENA, or make those with SRA Toolkit".into())
 }
 
 /// Gives a bar the size of the input, or has it count without one if there is a pipe.

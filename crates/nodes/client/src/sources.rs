@@ -88,9 +88,12 @@ impl Client {
         let UploadSources { upload, sources, .. } = self.upload_sources(id).await?;
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
-        let trusted_pipe = self.trusts_pipe(input).await?;
         let input = MeasuredInput::of(input, self, &options, progress).await?;
-        self.announce_source(id, &AnnouncedSource { index, list: input.file_list()?, trusted_pipe }).await?;
+        self.announce_source(
+            id,
+            &AnnouncedSource { index, list: input.file_list()?, trusted_pipe: input.has_trusted_pipe },
+        )
+        .await?;
         let samples = &input.samples;
         let (draft, count) = (&upload.draft, sources.len());
         let cutting = match declared_bases(upload.input_bytes) {
@@ -129,6 +132,7 @@ impl Client {
             progress,
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
+        input.waivers.check_read(&inputs)?;
         if !options.allow_repeats {
             FilesRead::default().check_upload(upload, input.files, &inputs)?;
         }

@@ -14,8 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_can_trust_pipe,
-    check_stated_sound,
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom, check_stated_sound,
     notary::{Measured, UNREAD, parse_bearer},
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
@@ -207,7 +206,7 @@ impl Client {
             assume_sound: request.room.assume_sound,
             has_kept_samples: request.room.has_kept_samples,
             input_version: measured.imported.as_ref().and_then(|it| stated_before::note(it, &options.stated)),
-            trusted_pipe: self.trusts_pipe(input).await?,
+            trusted_pipe: measured.has_trusted_pipe,
             ..Default::default()
         };
         let mut opening =
@@ -251,15 +250,6 @@ impl Client {
     /// See [`check_stated_sound`].
     pub(crate) async fn check_doubted(&self, input: &str, is_stated: bool) -> Result<(), Error> {
         Ok(check_stated_sound(input, is_stated, self.active_format().await?)?)
-    }
-
-    /// Whether the grid must record that `input` has a pipe. It fails if the grid cannot.
-    pub(crate) async fn trusts_pipe(&self, input: &InputSource) -> Result<bool, Error> {
-        let has_pipe = input.unwatched_pipe().is_some();
-        if has_pipe {
-            check_can_trust_pipe(self.active_format().await?)?;
-        }
-        Ok(has_pipe)
     }
 
     /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are
@@ -368,6 +358,7 @@ impl Client {
             }
             None => (saving.await?, None),
         };
+        input.waivers.check_read(&inputs)?;
         if !options.allow_repeats {
             read.check_upload(upload, input.files, &inputs)?;
         }

@@ -83,6 +83,18 @@ fn open<'a>(input: &InputSettings, file: &'a InputFile) -> Result<InputContents<
     Err(file.malformed("byte 0", format!("begins with {found:02x?}, and not with the header {header:02x?}")))
 }
 
+/// Has `read` read a file in which any bytes are legal, so that nothing else would refuse an error page.
+fn any_text(
+    input: &InputSettings,
+    file: &InputFile,
+    read: impl FnOnce(InputContents) -> Result<InputSummary, CutError>,
+) -> Result<InputSummary, CutError> {
+    let mut contents = open(input, file)?;
+    let sign = if input.header.is_empty() { contents.sign_of_error_page()? } else { None };
+    let summary = read(contents)?;
+    Ok(summary.doubted(sign.map(|sign| file.doubt(sign))))
+}
+
 /// Cuts one sample, or all of an input that has none.
 struct PartCutter<'a> {
     /// What every part begins with.
@@ -119,12 +131,15 @@ impl<'a> PartCutter<'a> {
                     self.add_pairs(input, pair.ok_or_else(alone)?)?.into()
                 }
                 RecordSplit::File => {
-                    vec![InputSummary { records: 1, ..self.add_fixed(file, open(input, file)?, 1)? }]
+                    vec![InputSummary {
+                        records: 1,
+                        ..any_text(input, file, |it| self.add_fixed(file, it, 1))?
+                    }]
                 }
                 RecordSplit::RecordBytes(bytes) => {
-                    vec![self.add_fixed(file, open(input, file)?, bytes.into())?]
+                    vec![any_text(input, file, |it| self.add_fixed(file, it, bytes.into()))?]
                 }
-                RecordSplit::Lines => vec![self.add_lines(file, open(input, file)?)?],
+                RecordSplit::Lines => vec![any_text(input, file, |it| self.add_lines(file, it))?],
                 RecordSplit::Fasta => vec![self.add_sequences(input, file, SequenceFormat::Fasta)?],
                 RecordSplit::Fastq => vec![self.add_sequences(input, file, SequenceFormat::Fastq)?],
             };
@@ -167,11 +182,12 @@ impl<'a> PartCutter<'a> {
 
     fn add_lines(&mut self, file: &InputFile, mut contents: InputContents) -> Result<InputSummary, CutError> {
         let (mut lines, mut first_bytes, mut fingerprint) = (0, Vec::new(), Fingerprinter::default());
+        let mut doubt = None;
         loop {
             let (place, start) = (|| format!("line {}", lines + 1), self.part.len());
             let read = contents.reader().take(RECORD_BYTES_MAX).read_until(b'\n', &mut self.part);
             match read.map_err(|cause| contents.explain(place(), cause))? as u64 {
-                0 => return Ok(contents.summary(lines).fingerprinted(fingerprint)),
+                0 => return Ok(contents.summary(lines).fingerprinted(fingerprint).doubted(doubt)),
                 _ if self.part.ends_with(b"\n") => {}
                 RECORD_BYTES_MAX => {
                     return Err(file.malformed(place(), format!("is over {RECORD_BYTES_MAX} bytes long")));
@@ -188,7 +204,7 @@ impl<'a> PartCutter<'a> {
             }
             if lines < 3 {
                 first_bytes.push(self.part[start]);
-                warn_if_sequences(file, &first_bytes);
+                doubt = doubt.or_else(|| doubt_if_sequences(file, &first_bytes));
             }
             lines += 1;
             self.end_record().map_err(CutError::Emit)?;
@@ -238,15 +254,15 @@ impl<'a> PartCutter<'a> {
 }
 
 /// `first_bytes` holds the first byte of each of a file's lines so far.
-fn warn_if_sequences(file: &InputFile, first_bytes: &[u8]) {
+fn doubt_if_sequences(file: &InputFile, first_bytes: &[u8]) -> Option<String> {
     let (format, split) = match first_bytes {
         [b'@', _, b'+'] => ("FASTQ", "fastq"),
         [b'>', letter] if letter.is_ascii_alphabetic() => ("FASTA", "fasta"),
-        _ => return,
+        _ => return None,
     };
-    file.warn(&format!(
+    Some(file.doubt(&format!(
         "it looks like {format}, which split = \"lines\" cuts in mid-record; use split = \"{split}\""
-    ));
+    )))
 }
 
 /// Rewrites FASTA and FASTQ so that kernels meet one form only: two or four lines a record, each ended by LF.

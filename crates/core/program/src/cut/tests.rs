@@ -297,7 +297,7 @@ fn other_compressions_are_read_and_refused_if_cut_short() {
 #[test]
 fn a_format_that_is_not_read_is_named_with_the_way_round_it() {
     let error = cut(&[pipe("reads", b"CRAM\x03\x00...".into())], CutOptions::new(300)).unwrap_err();
-    assert_eq!(error, "reads: line 1: is CRAM; read it with --from-command 'samtools fastq FILE'");
+    assert_eq!(error, format!("reads: line 1: is CRAM; {}", crate::advice::CRAM));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A thread walks the archive, and hands over each member that may hold reads. The walk ends well only once the archive's last
 //! byte has been read and all its checksums have held. `journal/archives.md` has the reasons for the rules.
 
+mod checksums;
 mod notes;
 mod tar;
 mod zip;
@@ -14,22 +15,18 @@ use std::{
     thread,
 };
 
-use self::notes::Kind;
+use self::{checksums::Checksums, notes::Kind};
 use super::{
-    decoded::{Damaged, Text},
+    decoded::{Damaged, PADDING_BYTES_MAX, Text},
     read_ahead::{self, ReadAhead},
 };
 use crate::{InputFile, Sha256};
 
-/// The members' names are remembered, and a notary reads strangers' archives. This keeps them under 100 MB.
+/// The members' names are remembered, and a notary reads strangers' archives. With their checksums, this keeps them under 300 MB.
 const MEMBERS_MAX: usize = 1 << 20;
 const NAME_LETTERS_MAX: usize = 200;
 /// So many of the members that were left out are named in the warning.
 const NOTES_NAMED_MAX: usize = 10;
-/// A tar's last record is filled with zeros. Every common writer's records are this long by default, or shorter.
-const USUAL_RECORD_BYTES: u64 = 10 << 10;
-/// Tapes have records of a few MiB at most, and nearly always of a power of two.
-const RECORD_BYTES_MAX: u64 = 4 << 20;
 const ZEROS_AT_END: &str = "it ends in more zeros than fill a last record, as an unfinished download or copy does. Fetch it again. If it was \
                             made with an unusual `tar -b`, and you know it to be whole, unpack it";
 const UNPACK: &str = "unpack the archive, and give its files of reads";
@@ -48,6 +45,10 @@ impl Archive {
         match head.get(257..265) {
             // The second is a zip with no members.
             _ if head.starts_with(b"PK\x03\x04") || head.starts_with(b"PK\x05\x06") => Some(Self::Zip),
+            // `zip -s` begins with one of these marks, even if it needs only one piece.
+            _ if head.starts_with(b"PK\x07\x08PK\x03\x04") || head.starts_with(b"PK00PK\x03\x04") => {
+                Some(Self::Zip)
+            }
             Some(b"ustar\x0000" | b"ustar  \0") => Some(Self::Tar),
             _ => tar::is_header(head).then_some(Self::Tar),
         }
@@ -64,11 +65,17 @@ impl Archive {
     /// Starts to walk `file`, whose decompressed bytes are `text`.
     pub fn members(self, file: &InputFile, text: Text) -> io::Result<Members> {
         let (found, members) = mpsc::sync_channel(0);
-        let mut walk =
-            Walk { file: file.clone(), found, names: BTreeSet::new(), notes: Vec::new(), files: 0 };
+        let mut walk = Walk {
+            file: file.clone(),
+            found,
+            names: BTreeSet::new(),
+            notes: Vec::new(),
+            files: 0,
+            checksums: Checksums::default(),
+        };
         // As with a `ReadAhead`, it is never joined.
         thread::Builder::new().name("archive".into()).spawn(move || {
-            let mut raw = Raw { text, bytes: 0 };
+            let mut raw = Raw { text };
             let walked = match self {
                 Self::Tar => tar::walk(&mut raw, &mut walk),
                 Self::Zip => zip::walk(&mut raw, &mut walk),
@@ -98,6 +105,7 @@ struct Walk {
     /// The first few members that were left out, and the number of those that were not.
     notes: Vec<String>,
     files: usize,
+    checksums: Checksums,
 }
 
 impl Walk {
@@ -116,10 +124,15 @@ impl Walk {
                     .send(Ok(Some(self.file.member(&shown(path), text))))
                     .map_err(|_| ErrorKind::BrokenPipe)?;
                 self.files += 1;
-                return feed.fill_from(Ok(Cursor::new(head).chain(data)));
+                return self
+                    .checksums
+                    .hash(path, Cursor::new(head).chain(data), |data| feed.fill_from(Ok(data)));
             }
             Kind::Doubtful => return Err(refusal(path, "is named like a note, but begins like reads")),
-            Kind::Note => self.leave_out(path),
+            Kind::Note => {
+                self.leave_out(path);
+                self.checksums.add_note(path, Cursor::new(head).chain(&mut data))?;
+            }
             Kind::OfMacOs => {}
         }
         // Its checksum may be all that shows the archive to be damaged.
@@ -128,7 +141,7 @@ impl Walk {
 
     /// Takes a link, a device, or whatever else has no contents of its own here.
     fn add_other(&mut self, path: &[u8], what: &str) -> io::Result<()> {
-        if Kind::of(path, &[]) != Kind::Note {
+        if !notes::is_named_as_note(path) {
             return Err(refusal(path, &format!("is {what}, which may stand for reads")));
         }
         self.add_name(path).map(|()| self.leave_out(path))
@@ -154,6 +167,7 @@ impl Walk {
         if self.files == 0 {
             return Err(Damaged("it has no file of reads".into()).into());
         }
+        self.checksums.compare()?;
         let named = self.notes.join(", ");
         match self.names.len() - self.files - self.notes.len() {
             _ if named.is_empty() => {}
@@ -195,30 +209,26 @@ fn explain(what: &str, error: io::Error) -> io::Error {
 /// An archive's bytes. It waits out a silent pipe, and marks its errors as [`Passed`].
 struct Raw {
     text: Text,
-    /// How many have been consumed.
-    bytes: u64,
 }
 
 impl Raw {
-    /// Only the zeros that fill a last block may follow an archive. Reading them also checks the compression around it.
+    /// Only the zeros that fill a last record may follow an archive. Reading them also checks the compression around it.
     ///
-    /// A download that was given its full size beforehand, and never finished, ends in zeros too. They pass for a tar's end marker.
+    /// The zeros of an unfinished download pass for a tar's end marker, so only their number tells.
     fn require_end(&mut self) -> io::Result<()> {
         let mut padding_bytes = 0;
-        loop {
+        while padding_bytes <= PADDING_BYTES_MAX {
             let rest = self.fill_buf().map_err(|error| explain("its end", error))?;
             if rest.iter().any(|&byte| byte != 0) {
                 let cause = "other bytes follow its end: it is damaged, or was joined to another file. Give each by itself";
                 return Err(Damaged(cause.into()).into());
             }
-            padding_bytes += rest.len() as u64;
-            match rest.len() {
-                1.. if padding_bytes > RECORD_BYTES_MAX => break,
-                zeros @ 1.. => self.consume(zeros),
-                0 if padding_bytes <= USUAL_RECORD_BYTES => return Ok(()),
-                0 if self.bytes.is_multiple_of(padding_bytes.next_power_of_two()) => return Ok(()),
-                0 => break,
+            let zeros = rest.len();
+            if zeros == 0 {
+                return Ok(());
             }
+            self.consume(zeros);
+            padding_bytes += zeros as u64;
         }
         Err(Damaged(ZEROS_AT_END.into()).into())
     }
@@ -237,7 +247,6 @@ impl BufRead for Raw {
     }
 
     fn consume(&mut self, bytes: usize) {
-        self.bytes += bytes as u64;
         self.text.consume(bytes);
     }
 }
@@ -267,8 +276,12 @@ impl<R: Read> Checked<R> {
     fn check(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.data.read(into)?;
         let has_ended = bytes == 0 && !into.is_empty();
-        let due = self.bytes_due.checked_sub(bytes as u64).filter(|&due| due == 0 || !has_ended);
-        self.bytes_due = due.ok_or_else(|| io::Error::other("it does not have its size"))?;
+        self.bytes_due = self.bytes_due.wrapping_sub(bytes as u64);
+        // The Finder of older macOS keeps only 32 bits of a zip member's size. Its checksum still covers all.
+        let is_sized = if self.crc.is_some() { self.bytes_due as u32 == 0 } else { self.bytes_due == 0 };
+        if has_ended && !is_sized {
+            return Err(io::Error::other("it does not have its size"));
+        }
         if let Some((hasher, crc)) = &mut self.crc {
             hasher.update(&into[..bytes]);
             if has_ended && hasher.clone().finalize() != *crc {

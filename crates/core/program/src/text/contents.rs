@@ -16,13 +16,13 @@ use super::{
     decode::{Compression, Decoded, End, MAGIC_BYTES_MAX, decode, decode_file, verbatim},
     decoded::{Damaged, Text},
     decoder_slots::{DecoderSlot, DecoderSlots},
+    error_page,
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
-use crate::{CutError, InputFile, InputSummary, Sha256, checksum::Sha256Thread};
+use crate::{CutError, InputFile, InputSummary, Observed, Sha256, advice, checksum::Sha256Thread};
 
 const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
-pub(super) const LZMA_ADVICE: &str = "is compressed with LZMA; read it with --from-command 'xz -dc FILE'";
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -105,6 +105,7 @@ impl<'a> InputContents<'a> {
             self.slots.clone().filter(|_| !self.compression().is_some_and(Compression::has_large_window));
         let (mut records, mut fingerprints, mut content_sum) = (0, Vec::new(), ContentSum::default());
         let mut samples = Vec::new();
+        let mut observed = Observed::default();
         loop {
             match require_wanted(self.stop).and_then(|()| members.next()) {
                 Ok(Some(member)) => {
@@ -112,12 +113,19 @@ impl<'a> InputContents<'a> {
                         InputContents::whole(&member, decode_single, self.reads_ahead, slots.clone())?;
                     let member = read(InputContents { stop: self.stop, ..contents })?;
                     records += member.records;
+                    observed.add(&member.observed);
                     content_sum += member.content_sum;
                     fingerprints.extend(member.fingerprints);
                     crate::ReadSample::gather(&mut samples, member.samples);
                 }
                 Ok(None) => {
-                    return Ok(InputSummary { fingerprints, samples, content_sum, ..self.summary(records) });
+                    return Ok(InputSummary {
+                        fingerprints,
+                        samples,
+                        content_sum,
+                        observed,
+                        ..self.summary(records)
+                    });
                 }
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
                 Err(cause) => return Err(self.explain("as an archive".into(), cause)),
@@ -220,27 +228,32 @@ impl<'a> InputContents<'a> {
 
     /// Call it before reading lines. It refuses a file that begins like text in a wide encoding, or is still compressed.
     pub fn require_decoded_text(&mut self) -> Result<(), CutError> {
-        const UTF_16: &str = "is text in UTF-16; read it with --from-command 'iconv -f UTF-16 -t UTF-8 FILE'";
-        const UTF_32: &str = "is text in UTF-32; read it with --from-command 'iconv -f UTF-32 -t UTF-8 FILE'";
-        const ENCODINGS: [(&[u8], &str); 5] = [
-            (b"\xff\xfe\0\0", UTF_32),
-            (b"\0\0\xfe\xff", UTF_32),
-            (b"\xff\xfe", UTF_16),
-            (b"\xfe\xff", UTF_16),
-            (b"\x5d\0\0", LZMA_ADVICE),
+        const ENCODINGS: [(&[u8], (&str, advice::Advice)); 5] = [
+            (b"\xff\xfe\0\0", ("text in UTF-32", advice::UTF_32)),
+            (b"\0\0\xfe\xff", ("text in UTF-32", advice::UTF_32)),
+            (b"\xff\xfe", ("text in UTF-16", advice::UTF_16)),
+            (b"\xfe\xff", ("text in UTF-16", advice::UTF_16)),
+            (b"\x5d\0\0", ("compressed with LZMA", advice::XZ)),
         ];
         let found = self
             .fill()
             .map(|head| (ENCODINGS.iter().find(|(magic, _)| head.starts_with(magic)), Compression::of(head)));
         let (encoding, inner) = found.map_err(|cause| self.explain("line 1".into(), cause))?;
         if let (Some(outer), Some(_)) = (self.compression(), inner) {
-            let advice = format!(
-                "is compressed twice, as a .bam.gz is; read it with --from-command '{} -dc FILE'",
-                outer.name()
-            );
+            let advice = format!("is compressed twice, as a .bam.gz is; {}", outer.advice());
             return Err(self.file.malformed("line 1", advice));
         }
-        encoding.map_or(Ok(()), |&(_, advice)| Err(self.file.malformed("line 1", advice)))
+        encoding.map_or(Ok(()), |(_, (what, advice))| {
+            Err(self.file.malformed("line 1", format!("is {what}; {advice}")))
+        })
+    }
+
+    /// Why this may be a server's error page in place of the file, if it may. Call it before reading text that has no format of its own.
+    pub fn sign_of_error_page(&mut self) -> Result<Option<&'static str>, CutError> {
+        let name = &self.file.name;
+        let is_page = self.fill().map(|head| error_page::is_page(name, head));
+        let is_page = is_page.map_err(|cause| self.explain("line 1".into(), cause))?;
+        Ok(error_page::sign(name, is_page, &self.raw.head.lock().unwrap()))
     }
 
     /// Call it if the text ends within `line`. A file may, but a pipe does so when its writer has died. A compressed

@@ -18,25 +18,32 @@ use super::{
     bam,
     decoded::{Damaged, Text},
 };
-use crate::InputFile;
+use crate::{
+    InputFile,
+    advice::{self, Advice},
+};
 
 /// Text is parsed while it is still in the processor's second cache.
 pub const BUFFER_BYTES: usize = 256 << 10;
 /// So many of a file's first bytes tell its format.
 pub const MAGIC_BYTES_MAX: u64 = 10;
 
-/// Formats that we do not read, and the way round each. Passed on as they are, they could give a wrong answer.
-const UNSUPPORTED: [(&[u8], &str); 10] = [
-    (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; read it with --from-command '7z e -so FILE'"),
-    (b"Rar!\x1a\x07", "is a RAR archive; read it with --from-command 'unrar p -inul FILE'"),
-    (b"\x04\x22\x4d\x18", "is compressed with LZ4; read it with --from-command 'lz4 -dc FILE'"),
-    (b"\x02\x21\x4c\x18", "is compressed with LZ4; read it with --from-command 'lz4 -dc FILE'"),
-    (b"LZIP\x01", "is compressed with lzip; read it with --from-command 'lzip -dc FILE'"),
-    (b"\x89LZO\0", "is compressed with lzop; read it with --from-command 'lzop -dc FILE'"),
-    (b"\x1f\x9d\x90", "is a .Z file; read it with --from-command 'gzip -dc FILE'"),
-    (b"CRAM\x02", "is CRAM; read it with --from-command 'samtools fastq FILE'"),
-    (b"CRAM\x03", "is CRAM; read it with --from-command 'samtools fastq FILE'"),
-    (b"NCBI.sra", "is an SRA archive; read it with --from-command 'fasterq-dump --split-spot --stdout FILE'"),
+/// Formats that we do not read, and the command for each that has one. Passed on as they are, they could give a wrong answer.
+const UNSUPPORTED: [(&[u8], &str, Option<Advice>); 10] = [
+    (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; unpack it, and give its files of reads", None),
+    (b"Rar!\x1a\x07", "is a RAR archive; unpack it, and give its files of reads", None),
+    (b"\x04\x22\x4d\x18", "is compressed with LZ4", Some(advice::LZ4)),
+    (
+        b"\x02\x21\x4c\x18",
+        "is in LZ4's old format, which shows no damage. Once you know it to be whole, unpack it",
+        None,
+    ),
+    (b"LZIP\x01", "is compressed with lzip", Some(advice::LZIP)),
+    (b"\x89LZO\0", "is compressed with lzop", Some(advice::LZOP)),
+    (b"\x1f\x9d\x90", "is a .Z file, which shows no damage. Once you know it to be whole, unpack it", None),
+    (b"CRAM\x02", "is CRAM", Some(advice::CRAM)),
+    (b"CRAM\x03", "is CRAM", Some(advice::CRAM)),
+    (b"NCBI.sra", "is an SRA archive; convert it to files of FASTQ with SRA Toolkit", None),
 ];
 
 /// Where the bytes that are decoded stop.
@@ -66,8 +73,8 @@ pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Res
 pub fn decode(mut raw: impl Read + Send + 'static, end: End) -> io::Result<Text> {
     let mut head = Vec::new();
     raw.by_ref().take(MAGIC_BYTES_MAX).read_to_end(&mut head)?;
-    if let Some((_, advice)) = UNSUPPORTED.iter().find(|(magic, _)| head.starts_with(magic)) {
-        return Err(Damaged((*advice).into()).into());
+    if let Some(&(_, what, advice)) = UNSUPPORTED.iter().find(|(magic, ..)| head.starts_with(magic)) {
+        return Err(Damaged(advice.map_or(what.into(), |advice| format!("{what}; {advice}"))).into());
     }
     let raw = Cursor::new(head.clone()).chain(raw);
     Ok(match Compression::of(&head) {

@@ -13,7 +13,7 @@ const COMMENT: &str =
 pub const HEADER_IN_COMMENT: &str =
     "a comment has a '>': was a header commented out, or a file with no last line end joined to another?";
 const ZEROS: &str = "it has zero bytes: the file is unfinished or damaged, or a binary file was joined to it";
-const STRAY_CR: &str = "it has a carriage return (CR) within a line. If CRs end its lines, read it with --from-command \"perl -pe 'tr/\\r/\\n/' FILE\"";
+const STRAY_CR: &str = "it has a carriage return (CR) within a line. If CRs end its lines,";
 
 /// Whether every byte is a letter or near one in ASCII, as in almost every sequence. It compiles to vector code.
 #[inline(always)]
@@ -55,7 +55,7 @@ fn in_sequence(byte: u8) -> Option<String> {
         0 => Some(ZEROS.into()),
         b'@' => Some(FASTQ_IN_FASTA.into()),
         b'>' => Some(JOINED.into()),
-        b'\r' => Some(STRAY_CR.into()),
+        b'\r' => Some(format!("{STRAY_CR} {}", crate::advice::CARRIAGE_RETURNS)),
         _ if super::begins_comment(byte) => Some(COMMENT.into()),
         b'\t' | b' '..=b'~' => None,
         _ => Some(binary(byte)),

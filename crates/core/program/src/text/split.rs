@@ -44,12 +44,13 @@ impl Layout {
         let mut head = Vec::new();
         file.open_range(0..Archive::HEAD_BYTES as u64)?.read_to_end(&mut head)?;
         let is_bgzf = is_block_header(&head);
-        let first = match is_bgzf {
-            true => unless_damaged(decode(Windows::from(file, 0), End::OfSlice)?.bytes().next().transpose())?,
-            // A tar begins with a name, such as `@eaDir`.
-            false => head.first().copied().filter(|_| Archive::of(&head).is_none()),
-        };
-        Ok(match first {
+        if is_bgzf {
+            let mut text = decode(Windows::from(file, 0), End::OfSlice)?.take(Archive::HEAD_BYTES as u64);
+            head.clear();
+            unless_damaged(text.read_to_end(&mut head).map(Some))?;
+        }
+        // A tar begins with a name, such as `@eaDir`.
+        Ok(match head.first().filter(|_| Archive::of(&head).is_none()) {
             Some(b'>') => Some(Self { is_bgzf, format: SequenceFormat::Fasta }),
             Some(b'@') => Some(Self { is_bgzf, format: SequenceFormat::Fastq }),
             _ => None,

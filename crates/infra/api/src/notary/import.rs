@@ -162,6 +162,9 @@ pub enum Imported {
         parts: Vec<Hash>,
         /// How much of each file it has read.
         files: Vec<InputSummary>,
+        /// What it has seen in each, which a summary does not carry. A notary of 0.9.0 sends none.
+        #[serde(default)]
+        observed: Vec<assay_program::Observed>,
     },
     /// The last line of a task whose file can be read in shares. Nothing of it has been cut.
     Divisible,

@@ -1,5 +1,6 @@
 //! Imports from a bucket or an archive that misbehaves.
 
+mod checksums;
 mod costs;
 mod false_replies;
 mod replies;

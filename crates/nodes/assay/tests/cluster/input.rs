@@ -1,6 +1,8 @@
 //! Input that is compressed, or not what its user thinks it is: the answer is right, or the user is told.
 
 #[cfg(unix)]
+mod advice;
+#[cfg(unix)]
 mod naming;
 
 use std::process::Command;
@@ -66,15 +68,15 @@ fn a_pipeline_gets_whole_fastq_records_from_gzip_and_its_user_hears_of_mistakes(
 
     let (said, job) = submit(&cluster, dir, "--pipeline fastq.toml torn.fq");
     assert!(job.is_none() && said.contains("torn.fq: line 5: the file ends within this record"), "{said}");
-    let (said, _) = submit(&cluster, dir, "--pipeline lines.toml reads.fq.gz");
-    assert!(said.contains("warning: reads.fq.gz: it looks like FASTQ"), "{said}");
+    let (said, job) = submit(&cluster, dir, "--pipeline lines.toml reads.fq.gz");
+    assert!(job.is_none() && said.contains("error: reads.fq.gz: it looks like FASTQ"), "{said}");
 }
 
 #[test]
 fn reads_that_yield_no_kmer_or_are_not_dna_draw_a_warning() {
     let (cluster, dir) = (cluster("--workers 1"), tempfile::tempdir().unwrap());
     let dna = "GATTACAGGCCATGACGTTCATTGACCGTAAGCTT";
-    // Under a quarter of its letters are U, and its start leaves 7 k-mers of 320. A rare N is no cause for a warning.
+    // A rare N is no cause for a warning.
     let rna = dna.repeat(10).replace("TT", "UU").replacen('U', "T", 8);
     let good = [dna.repeat(5), dna.repeat(5)].join("N");
     for (name, sequence) in
@@ -82,13 +84,13 @@ fn reads_that_yield_no_kmer_or_are_not_dna_draw_a_warning() {
     {
         fs::write(dir.path().join(name), format!(">a\n{sequence}\n")).unwrap();
     }
-    let mut reference = assay().command("reference --out result short protein good rna".split(' '));
+    let mut reference = assay().command("reference --as-is --out result short protein good rna".split(' '));
     let alone = String::from_utf8(reference.current_dir(&dir).output().unwrap().stderr).unwrap();
-    for said in [submit(&cluster, dir.path(), "short protein good rna").0, alone] {
+    for said in [submit(&cluster, dir.path(), "--as-is short protein good rna").0, alone] {
         assert!(said.contains("warning: short: it yields no k-mer"), "{said}");
-        assert!(said.contains("warning: rna: 97% of its k-mers are skipped"), "{said}");
+        assert!(said.contains("warning: rna: its sequences have letters that DNA has not"), "{said}");
         assert!(
-            said.contains("warning: protein: only 25% of its letters") && !said.contains("good:"),
+            said.contains("warning: protein: its sequences have letters") && !said.contains("good:"),
             "{said}"
         );
     }
@@ -114,7 +116,7 @@ fn every_format_gives_the_same_root_and_one_that_is_not_read_is_named_with_a_way
     for (name, advice) in [
         ("reads.cram", ["CRAM", "samtools fastq"]),
         ("list.txt", ["list of files", "@LIST"]),
-        ("SRR000001", ["SRA", "fasterq-dump"]),
+        ("SRR000001", ["SRA", "ENA"]),
         ("https://example.org/reads.fq", ["ask the operator", "curl"]),
         ("ftp://example.org/reads.fq", ["FTP", "curl"]),
     ] {

@@ -146,8 +146,8 @@ impl GivenInput {
         }
         ensure!(
             !self.names.iter().any(|name| is_url(name)),
-            "a pipeline cannot read a dataset beside URLs, since this machine must cut them together. Give each URL as \
-             --from-command 'curl -fsSL URL'"
+            "a pipeline cannot read a dataset beside URLs, since this machine must cut them together. For each URL, {}",
+            assay_program::advice::DOWNLOAD
         );
         for (name, contents) in datasets {
             recut.insert(name, LocalFile::of_dataset(&client, contents).await?);

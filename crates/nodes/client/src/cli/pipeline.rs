@@ -66,8 +66,8 @@ impl CheckArgs {
     fn run(self) -> anyhow::Result<()> {
         let Self { pipeline, files, commands, sheet, repeats, mutations, seed, output } = self;
         let given = sheet.or_files(&files)?.with_commands(&commands)?;
-        let input = given.inspect_locally()?;
-        commands.check_pipes(&input)?;
+        let mut input = given.inspect_locally()?;
+        commands.waivers.apply(&mut input)?;
         let user = read(&pipeline, Risk::default(), &given, &input)?;
         let files = input.only_local("the check reads only local files and commands")?;
         repeats.check(&files)?;
@@ -225,6 +225,14 @@ fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> any
         given.sheet.as_ref().map_or(Samples::Files(&names), Samples::Sheet),
         given.sides.clone(),
     )?;
+    for name in user.program_files.iter().map(|file| &file.name) {
+        let is_pipe =
+            assay_program::InputFile::at(&path.with_file_name("").join(name)).is_ok_and(|it| it.has_writer());
+        anyhow::ensure!(
+            !is_pipe,
+            "{name} is a pipe, whose writer's failure would not show. Write it to a file first"
+        );
+    }
     match (user.has_input, names.is_empty()) {
         (true, true) => bail!(UsageError(format!("{} reads input; give it some files", path.display()))),
         (false, false) => {

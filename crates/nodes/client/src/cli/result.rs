@@ -163,12 +163,11 @@ impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let (params, given) =
             (self.kmer_args.params()?, self.sheet.or_files(&self.files)?.with_commands(&self.commands)?);
-        let input = given.inspect_locally()?;
-        self.commands.check_pipes(&input)?;
+        let mut input = given.inspect_locally()?;
+        self.commands.waivers.apply(&mut input)?;
         let user = self.pipeline.read(Risk::default(), &given, &input)?;
-        let files = input.only_local(
-            "the reference reads only local files and commands, as in --from-command 'aws s3 cp s3://BUCKET/KEY -'",
-        )?;
+        let files =
+            input.only_local("the reference reads only local files and commands; download a URL first")?;
         self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));
@@ -196,6 +195,7 @@ impl Reference {
         };
         bar.finish_and_clear();
         let (root, inputs) = outcome?;
+        self.commands.waivers.check_read(&inputs)?;
         if !self.repeats.allow_repeats {
             let program = if user.is_some() { assay_sandbox::NAME } else { assay_tidewater::NAME };
             FilesRead::default().check(program, local, &inputs)?;

@@ -81,8 +81,8 @@ impl Command {
             Self::Add { id, source, files, commands, read_args } => {
                 let mut given = GivenInput::of_files(&files)?.with_commands(&commands)?;
                 dataset::refuse_among(&given.names)?;
-                let input = given.inspect(grid, None).await?;
-                commands.check_pipes(&input)?;
+                let mut input = given.inspect(grid, None).await?;
+                commands.waivers.apply(&mut input)?;
                 let client = grid.connect()?;
                 let bar = bytes_bar("uploading");
                 let adding = client.add_source((id, source), (&input, read_args.options()), catalog, &bar);

@@ -180,8 +180,8 @@ impl Submit {
     ) -> anyhow::Result<(JobId, bool)> {
         let risk = self.risk_args.risk()?;
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
-        let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
-        self.commands.check_pipes(&input)?;
+        let mut input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
+        self.commands.waivers.apply(&mut input)?;
         let user = self.pipeline.read(risk, &given, &input)?;
         stated.append(&mut given.stated);
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();

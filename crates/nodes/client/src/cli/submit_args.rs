@@ -2,14 +2,12 @@
 
 use std::{num::NonZero, path::PathBuf};
 
-use anyhow::bail;
 use assay_api::Submission;
 use assay_dataflow::JobId;
 use assay_tidewater::{Params, Trimming};
-use clap::builder::FalseyValueParser;
 
 use super::UsageError;
-use crate::{GroupReads, InputCommand, InputSource, LocalFile, ReadOptions, repeats};
+use crate::{GroupReads, InputCommand, LocalFile, ReadOptions, input::Waivers, repeats};
 
 #[derive(clap::Args)]
 pub struct ReadArgs {
@@ -54,24 +52,14 @@ pub struct CommandArgs {
     /// Run this program, with no shell, and read its output after FILES. Nothing counts unless it exits with 0. May be repeated
     #[arg(long, value_name = "'TOOL ARGS'")]
     from_command: Vec<String>,
-    /// Read pipes, which end in the same way whether their writer has finished or failed. The receipt records that you vouch for them
-    #[arg(long, env = "ASSAY_TRUST_PIPE", value_parser = FalseyValueParser::new())]
-    trust_pipe: bool,
+    #[command(flatten)]
+    pub(super) waivers: Waivers,
 }
 
 impl CommandArgs {
     /// It is not left to clap, whose errors would show the arguments.
     pub fn parse(&self) -> Result<Vec<InputCommand>, UsageError> {
         self.from_command.iter().map(|line| InputCommand::parse(line).map_err(UsageError)).collect()
-    }
-
-    /// Refuses a pipe, unless it is trusted. That its data is compressed proves nothing, since `tool | gzip` ends well when `tool` fails.
-    pub fn check_pipes(&self, input: &InputSource) -> anyhow::Result<()> {
-        let Some(pipe) = input.unwatched_pipe().filter(|_| !self.trust_pipe) else { return Ok(()) };
-        bail!(
-            "{pipe} is a pipe. If its writer failed, part of the input would pass for all of it. Give the writer as \
-             --from-command 'TOOL ARGS', whose failure is seen. Or give --trust-pipe, which a receipt will record"
-        )
     }
 }
 

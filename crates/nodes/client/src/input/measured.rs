@@ -9,7 +9,7 @@ use assay_commitment::Hash;
 use assay_program::{shown_name, stem_and_ending};
 use indicatif::ProgressBar;
 
-use super::{InputSource, LocalFile, ReadOptions, check_all_are_read, set_length};
+use super::{InputSource, LocalFile, ReadOptions, Waivers, check_all_are_read, set_length};
 use crate::{
     Client, Error,
     plan::{InputSample, pipes},
@@ -24,6 +24,10 @@ pub(crate) struct MeasuredInput<'a> {
     pub imported: Option<Measured>,
     /// Its files as a planner sees them.
     pub samples: Vec<InputSample>,
+    /// Whether only its submitter's word says that all of it comes.
+    pub has_trusted_pipe: bool,
+    /// For what reading it shows.
+    pub waivers: Waivers,
     urls: &'a [String],
 }
 
@@ -31,7 +35,7 @@ impl<'a> MeasuredInput<'a> {
     /// Finds an input's size, and gives the progress bar that length. It refuses a file that is named twice, and a checksum that
     /// would not be compared.
     pub async fn of(
-        InputSource { files, urls }: &'a InputSource,
+        source @ InputSource { files, urls, waivers }: &'a InputSource,
         client: &Client,
         options: &ReadOptions,
         progress: &ProgressBar,
@@ -62,7 +66,19 @@ impl<'a> MeasuredInput<'a> {
                 .extend(found.files.iter().filter(|file| file.bytes.is_none()).map(|_| (None, Vec::new())));
         }
         set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
-        let input = Self { files, imported, samples, urls };
+        // Compressed data marks its own end.
+        let is_unvouched = |file: &&RemoteFile| {
+            file.bytes.is_none()
+                && guess_head(&shown_name(&file.url)) != [0x1f]
+                && !options.stated.contains_key(std::path::Path::new(&file.url))
+        };
+        let unvouched = imported.iter().flat_map(|found| &found.files).find(is_unvouched);
+        unvouched.map_or(Ok(()), |file| waivers.check_unsized(&shown_name(&file.url)))?;
+        let has_trusted_pipe = unvouched.is_some() || source.unwatched_pipe().is_some();
+        if has_trusted_pipe {
+            assay_api::check_can_trust_pipe(client.active_format().await?)?;
+        }
+        let input = Self { files, imported, samples, has_trusted_pipe, waivers: *waivers, urls };
         check_all_are_read(&options.stated, local_names.chain(input.remote_files().map(|file| &file.url)))?;
         Ok(input)
     }

@@ -304,7 +304,8 @@ impl Import<'_> {
                         self.uploader.saved.add(&ack);
                     }
                 }
-                (Imported::Done { parts, files }, work) if files.len() == task.files.len() => {
+                (Imported::Done { parts, mut files, observed }, work) if files.len() == task.files.len() => {
+                    files.iter_mut().zip(observed).for_each(|(file, observed)| file.observed = observed);
                     self.note_progress(tries, work, files.iter().map(|file| file.bytes).sum());
                     let parts: Option<_> = parts.iter().map(|part| tries.acks.get(part).cloned()).collect();
                     return Ok(Some(Outcome { parts: parts.ok_or_else(cut_short)?, files }));

@@ -16,6 +16,7 @@ mod patience;
 mod records;
 mod results;
 mod saving;
+mod served;
 pub mod side;
 mod source;
 mod spool;

@@ -142,7 +142,9 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
 
     let mut lines = updates(import(&grid, "s3://commons/reads/").await).await;
     assert!(lines.contains(&Imported::Progress((10 << 20) + 6)));
-    let Some(Imported::Done { parts, files: summaries }) = lines.pop() else { panic!("the import failed") };
+    let Some(Imported::Done { parts, files: summaries, .. }) = lines.pop() else {
+        panic!("the import failed")
+    };
     assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
     let ack = |line| if let Imported::Part(ack) = line { Some(ack.body.piece) } else { None };
     let mut saved: Vec<_> = lines.into_iter().filter_map(ack).collect();

@@ -135,7 +135,7 @@ fn malformed_sequences_are_refused_with_the_file_the_place_and_the_cause() {
         (
             "fastq",
             b"@HD\tVN:1.6\n@SQ\tSN:a\n@PG\n",
-            "file0: line 1: is SAM; read it with --from-command 'samtools fastq FILE'",
+            "file0: line 1: is SAM, in which samtools may not see a cut. Once you know it to be whole, convert it to BAM",
         ),
         (
             "fastq",

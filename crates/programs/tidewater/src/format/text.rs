@@ -17,6 +17,9 @@ use crate::{
     params::{PHRED_33, QUALITY_MAX},
 };
 
+/// One foreign letter in so many costs 3% of the 31-mers. Fewer are taken for unknown bases.
+const LETTERS_PER_FOREIGN_MIN: u64 = 1000;
+
 /// Packs the files' reads into parts.
 pub fn cut(
     params: Params,
@@ -51,15 +54,37 @@ fn read(
         0 => read_trimmed(contents, params.trimming(), &mut packer)?,
         _ => quality::read_masked(contents, params, of_file, &mut packer)?,
     };
-    // A large file is judged by its first slice, so that the warning comes once, and early.
-    if is_first {
-        warn_if_not_dna(file, packer.seen, is_whole);
-    }
-    Ok(InputSummary { content_sum: packer.finish().map_err(CutError::Emit)?, ..summary })
+    // A large file is spoken of by its first slice, so that it is said once, and early.
+    let doubt = match sign_of_lost_kmers(packer.seen) {
+        Some(sign) if is_first => Some(file.doubt(sign)),
+        Some(sign) => Some(format!("{}: {sign}", file.name)),
+        None if is_first => {
+            warn_of_few_kmers(file, packer.seen, is_whole);
+            None
+        }
+        None => None,
+    };
+    Ok(InputSummary { content_sum: packer.finish().map_err(CutError::Emit)?, ..summary.doubted(doubt) })
 }
 
-fn warn_if_not_dna(file: &InputFile, seen: LetterCounts, is_whole: bool) {
-    let LetterCounts { letters, bases, masked, blanks, kmers, kmers_max } = seen;
+/// An unknown base rightly breaks a sequence. These break one that may be whole, or are of no sequence at all.
+fn sign_of_lost_kmers(seen: LetterCounts) -> Option<&'static str> {
+    if seen.blanks > 0 {
+        Some(
+            "it has spaces or tabs within its sequences, and no k-mer spans one. Is it a report? If they are only layout, remove them",
+        )
+    } else if seen.foreign > seen.letters / LETTERS_PER_FOREIGN_MIN {
+        Some(
+            "its sequences have letters that DNA has not, and no k-mer spans one. If it is RNA, turn U into T. If it is aligned, remove its gaps",
+        )
+    } else {
+        None
+    }
+}
+
+/// The count is right, but may be smaller than its submitter expects.
+fn warn_of_few_kmers(file: &InputFile, seen: LetterCounts, is_whole: bool) {
+    let LetterCounts { letters, bases, masked, kmers, kmers_max, .. } = seen;
     let scope = if is_whole { "" } else { "to judge by its start, " };
     if masked > (letters - bases) / 2 {
         if kmers < kmers_max / 2 {
@@ -68,23 +93,10 @@ fn warn_if_not_dna(file: &InputFile, seen: LetterCounts, is_whole: bool) {
                 "{scope}{percent}% of its k-mers are skipped, for a base below --min-quality"
             ));
         }
-    } else if bases < letters / 2 {
-        let percent = 100 * bases / letters;
-        file.warn(&format!(
-            "{scope}only {percent}% of its letters are A, C, G or T; the rest are skipped. Is it DNA?"
-        ));
-    } else if blanks > 0 {
-        file.warn(
-            "it has spaces or tabs within its sequences, and no k-mer spans one. If they are only layout, remove them \
-             first, as `seqkit seq --remove-gaps` does",
-        );
     } else if kmers < kmers_max / 2 {
-        // A few foreign letters are enough: one in ten spoils 96% of the 31-mers.
+        // A few are enough: one in ten spoils 96% of the 31-mers.
         let percent = 100 * (kmers_max - kmers) / kmers_max;
-        file.warn(&format!(
-            "{scope}{percent}% of its k-mers are skipped, for a letter that is not A, C, G or T. \
-             If it is RNA, turn U into T first, as `seqkit seq --rna2dna` does"
-        ));
+        file.warn(&format!("{scope}{percent}% of its k-mers are skipped, for N or another unknown base"));
     } else if kmers == 0 {
         file.warn(&format!(
             "{scope}it yields no k-mer: no read has k letters in a row that are all A, C, G or T"

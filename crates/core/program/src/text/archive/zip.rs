@@ -8,7 +8,7 @@ use std::io::{self, BufRead, Read};
 use deflate64::Deflate64Decoder;
 use rawzip::{CompressionMethod, ReaderAt, ZipLocator};
 
-use super::{Checked, MEMBERS_MAX, Raw, UNPACK, Walk, explain, passed, refusal};
+use super::{Checked, Checksums, MEMBERS_MAX, Raw, UNPACK, Walk, explain, passed, refusal};
 use crate::{InputFile, text::decoded::Damaged};
 
 /// It holds any entry of the directory, and the longest comment.
@@ -47,6 +47,7 @@ pub fn walk(raw: &mut Raw, walk: &mut Walk) -> io::Result<()> {
         return Err(Damaged(NOT_A_FILE.into()).into());
     }
     let directory = Directory::read(file, bytes)?;
+    walk.checksums.has_no_list = !directory.entries.iter().any(|entry| Checksums::may_be_list(&entry.path));
     let mut raw = raw.take(directory.end);
     for entry in &directory.entries {
         skip_to(&mut raw, &directory, entry.offset)

@@ -3,7 +3,10 @@
 use std::io::{self, ErrorKind};
 
 use super::source::ReadFailure;
-use crate::text::decoded::Damaged;
+use crate::{
+    advice::{self, Advice},
+    text::decoded::Damaged,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {
@@ -34,6 +37,16 @@ impl Compression {
             Self::Zstd => "zstd",
             Self::Xz => "xz",
             Self::Bzip2 => "bzip2",
+        }
+    }
+
+    /// The command that unpacks it.
+    pub fn advice(self) -> Advice {
+        match self {
+            Self::Gzip => advice::GZIP,
+            Self::Zstd => advice::ZSTD,
+            Self::Xz => advice::XZ,
+            Self::Bzip2 => advice::BZIP2,
         }
     }
 
@@ -68,24 +81,23 @@ impl Compression {
         match self {
             _ if error.kind() == ErrorKind::UnexpectedEof => format!("the {name} data is cut short"),
             Self::Zstd if says("too much memory") => {
-                "needs over 128 MiB to unpack; read it with --from-command 'zstd -dc --long=31 FILE'".into()
+                format!("needs over 128 MiB to unpack; {}", advice::ZSTD_LONG)
             }
             Self::Zstd if says("Dictionary mismatch") => {
-                "was compressed with a dictionary; read it with --from-command 'zstd -dc -D DICTIONARY FILE'".into()
+                format!("was compressed with a dictionary; {}", advice::ZSTD_DICTIONARY)
             }
             Self::Zstd if says("Unknown frame descriptor") => {
-                "is in a format of zstd from before 0.8; read it with --from-command 'zstd -dc FILE'".into()
+                format!("is in a format of zstd from before 0.8; {}", advice::ZSTD)
             }
-            Self::Zstd if says("corruption") => {
-                "the zstd data is corrupt, unless it needs a dictionary that it does not name. In that case, read it with \
-                 --from-command 'zstd -dc -D DICTIONARY FILE'"
-                    .into()
-            }
+            Self::Zstd if says("corruption") => format!(
+                "the zstd data is corrupt, unless it needs a dictionary that it does not name. In that case, {}",
+                advice::ZSTD_DICTIONARY
+            ),
             Self::Xz if error.kind() == ErrorKind::OutOfMemory => {
-                "needs over 128 MiB to unpack; read it with --from-command 'xz -dc FILE'".into()
+                format!("needs over 128 MiB to unpack; {}", advice::XZ)
             }
             Self::Xz if says("unsupported") => {
-                format!("has a feature of xz that assay lacks ({error}); read it with --from-command 'xz -dc FILE'")
+                format!("has a feature of xz that assay lacks ({error}); {}", advice::XZ)
             }
             _ => format!("the {name} data is corrupt ({error})"),
         }

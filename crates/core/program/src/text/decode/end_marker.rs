@@ -11,7 +11,7 @@ use crate::text::{bgzip::BLOCK_BYTES_MAX, decoded::Damaged};
 /// The text at which htslib's blocks are full. Those of bcl2fastq2 hold 214 bytes more.
 const FULL_BLOCK_BYTES: usize = 0xff00;
 const NO_END_MARKER: &str = "the bgzip or BAM data is cut short: it lacks the empty block that marks its end. \
-                             If you know that it is whole, read it with --from-command 'gzip -dc FILE'";
+                             Fetch it again. If you know it to be whole, unpack it";
 
 /// The text of the latest blocks. An end marker has none.
 #[derive(Default)]

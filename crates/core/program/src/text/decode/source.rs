@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{Compression, MAGIC_BYTES_MAX};
-use crate::text::decoded::Damaged;
+use crate::text::decoded::{Damaged, PADDING_BYTES_MAX};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -45,6 +45,10 @@ impl Source {
         let name = format.name();
         let rest = self.peek(MAGIC_BYTES_MAX as usize)?;
         let cause = match Compression::of(rest) {
+            None if rest.is_empty() && zeros > PADDING_BYTES_MAX => format!(
+                "{zeros} zero bytes follow its {name} data, as in an unfinished download or copy. Fetch it again. If you know it to be \
+                 whole, unpack it"
+            ),
             None if rest.is_empty() => return Ok(if zeros == 0 { Next::Nothing } else { Next::Padding }),
             Some(next) if next == format && is_adjacent => return Ok(Next::Stream),
             None if format.is_cut_magic(rest) => return Err(ErrorKind::UnexpectedEof.into()),

@@ -3,6 +3,7 @@
 mod archives;
 mod commands;
 mod datasets;
+mod evidence;
 mod keys;
 mod pipes;
 mod refusals;

@@ -243,10 +243,12 @@ impl Submit {
                 shown_name(&path.to_string_lossy())
             );
         }
+        let mut input = GivenInput::of_files(&[path.into()])?.inspect(session.grid, None).await?;
+        self.commands.waivers.apply(&mut input)?;
         let request = JobRequest {
             // No option changes what a file holds, and one that masks qualities could refuse it.
             plan: Box::new(TidewaterPlanner { params: Default::default(), ..self.kmer_planner()? }),
-            input: GivenInput::of_files(&[path.into()])?.inspect(session.grid, None).await?,
+            input,
             datasets: Vec::new(),
             room: Default::default(),
             key: key_in_study(study, JobRequest::fresh_key()),

@@ -209,8 +209,8 @@ impl Submit {
             request.is_small = true;
             return Ok(Work::Count(request.into(), None));
         }
-        let input = GivenInput::of_files(&uploaded)?.inspect(session.grid, None).await?;
-        self.commands.check_pipes(&input)?;
+        let mut input = GivenInput::of_files(&uploaded)?.inspect(session.grid, None).await?;
+        self.commands.waivers.apply(&mut input)?;
         request.has_contents = input.can_be_reread();
         let bytes: u64 = input.files.iter().filter_map(|file| file.bytes).sum();
         request.is_small = request.in_study.is_some() && request.has_contents && bytes <= SMALL_BYTES_MAX;

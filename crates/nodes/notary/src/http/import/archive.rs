@@ -15,6 +15,7 @@ use assay_api::{
     signed_url::is_signed,
 };
 use assay_liveness::LEASE;
+use assay_program::advice::{DOWNLOAD, DOWNLOAD_WITH_COOKIES};
 use assay_web_client::{Pause, Traffic};
 use futures::{StreamExt, TryStreamExt};
 use reqwest::{Client, Method, Response, StatusCode, Url, Version, header, redirect};
@@ -24,7 +25,6 @@ use super::source::{Reply, SourceFailure};
 /// As many as browsers follow.
 const REDIRECTS_MAX: usize = 20;
 const NOT_PLAIN: &str = "a path with `;`, or an escaped `/`, `\\` or `%`";
-const ADVICE_TO_CURL: &str = "Use --from-command 'curl -fsSL --cookie \"\" URL'";
 
 /// The base URLs that may be read, and clients that go nowhere else.
 pub struct Archives {
@@ -64,12 +64,10 @@ impl Archives {
     pub fn file(self: &Arc<Self>, url: &str) -> Result<ArchivedFile, String> {
         let url = Url::parse(url).map_err(|why| why.to_string())?;
         if !is_plain(&url) {
-            return Err(format!("{NOT_PLAIN}, needs a pipe from curl"));
+            return Err(format!("notaries do not read {NOT_PLAIN}; {DOWNLOAD}"));
         }
         if !is_under(&self.bases, &url) {
-            return Err(
-                "ask the operator to add its site to the notaries' archives, or use a pipe from curl".into(),
-            );
+            return Err(format!("ask the operator to add its site to the notaries' archives, or {DOWNLOAD}"));
         }
         Ok(ArchivedFile { archives: self.clone(), url })
     }
@@ -115,7 +113,14 @@ impl ArchivedFile {
         let marks_its_end = response.content_length().is_some()
             || response.version() >= Version::HTTP_2
             || text_of(&response, header::TRANSFER_ENCODING).eq_ignore_ascii_case("chunked");
-        Ok(Reply { range, marks_its_end, chunks: response.bytes_stream().map_err(no_answer).boxed() })
+        let is_whole = range.as_ref().is_none_or(|range| Some(range.end - range.start) == listed.bytes);
+        let checksum = super::served::checksum_in(response.headers(), is_whole);
+        Ok(Reply {
+            range,
+            marks_its_end,
+            checksum,
+            chunks: response.bytes_stream().map_err(no_answer).boxed(),
+        })
     }
 
     async fn send(&self, method: Method, range: Option<Range<u64>>) -> Result<Response, SourceFailure> {
@@ -184,12 +189,12 @@ fn why_not_followed(bases: &[Url], redirect: &Response) -> String {
     if !bases.iter().any(|base| base.origin() == target.origin()) {
         "it redirects to a site that is not allowed".into()
     } else if !is_plain(&target) {
-        format!("it redirects to {NOT_PLAIN}, which notaries do not read. {ADVICE_TO_CURL}")
+        format!("it redirects to {NOT_PLAIN}, which notaries do not read; {DOWNLOAD_WITH_COOKIES}")
     } else if !is_under(bases, &target) {
         "it redirects to a folder of its site that the operator has not allowed".into()
     } else {
         format!(
-            "it redirects without end, as a site does that wants cookies, and notaries keep none. {ADVICE_TO_CURL}"
+            "it redirects without end, as a site does that wants cookies, and notaries keep none; {DOWNLOAD_WITH_COOKIES}"
         )
     }
 }
@@ -223,7 +228,7 @@ fn check_version(response: &Response, listed: &RemoteFile) -> Result<(), SourceF
 fn check_encoding(response: &Response) -> Result<(), SourceFailure> {
     match text_of(response, header::CONTENT_ENCODING).to_ascii_lowercase().as_str() {
         encoding @ ("br" | "deflate" | "compress") => Err(SourceFailure::Unusable(format!(
-            "the server sends it only in the encoding {encoding}. Use a pipe from `curl --compressed`"
+            "the server sends it only in the encoding {encoding}. Download it, check it, and give the file"
         ))),
         _ => Ok(()),
     }

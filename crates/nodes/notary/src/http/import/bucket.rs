@@ -110,7 +110,15 @@ impl BucketObject {
         if !is_version(&reply.meta, listed) {
             return Err(SourceFailure::Changed);
         }
-        Ok(Reply { range, marks_its_end: true, chunks: reply.into_stream().map_err(failure).boxed() })
+        let is_whole = reply.range == (0..reply.meta.size);
+        let checksum =
+            reply.extensions.get().and_then(|headers| super::served::checksum_in(headers, is_whole));
+        Ok(Reply {
+            range,
+            marks_its_end: true,
+            checksum,
+            chunks: reply.into_stream().map_err(failure).boxed(),
+        })
     }
 }
 

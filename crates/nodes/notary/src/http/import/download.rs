@@ -14,7 +14,7 @@ mod blocks;
 mod stream;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read},
     ops::Range,
     sync::{
@@ -25,7 +25,7 @@ use std::{
 };
 
 use assay_api::signed_url::is_signed_by_a_store;
-use assay_program::{InputFile, shown_name};
+use assay_program::{ChecksumHasher, InputFile, StatedChecksum, shown_name};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::{
@@ -53,6 +53,8 @@ const BLOCKS_AHEAD: usize = 2;
 pub struct Downloads {
     notary: Arc<Notary>,
     sources: Vec<Source>,
+    /// For each file of which a reply has come, the checksum that its server states.
+    checksums: Mutex<BTreeMap<usize, Option<StatedChecksum>>>,
     spool: TaskSpool,
     /// Whether the blocks are kept for the task's next try.
     keeps_blocks: bool,
@@ -81,8 +83,12 @@ pub struct Reader {
     blocks: mpsc::Receiver<Bytes>,
     /// What is left of the last block, or `None` after the end.
     block: Option<Bytes>,
+    /// The file's number, until its first block comes, if the range is all of it.
+    unbegun_file: Option<usize>,
+    /// From then on, unless its server is known to state no checksum.
+    hasher: Option<(usize, ChecksumHasher)>,
     _stop: DropGuard,
-    _downloads: Arc<Downloads>,
+    downloads: Arc<Downloads>,
 }
 
 /// Fetches one range for its [`Reader`].
@@ -110,6 +116,7 @@ impl Downloads {
         Arc::new(Self {
             notary,
             sources,
+            checksums: Mutex::default(),
             spool,
             keeps_blocks,
             updates,
@@ -159,6 +166,7 @@ impl Downloads {
     pub fn read(self: &Arc<Self>, file: usize, range: Range<u64>) -> Reader {
         self.lacks_versions.fetch_or(!self.sources[file].listed.version.is_known(), Relaxed);
         let (reader, blocks) = mpsc::channel(BLOCKS_AHEAD);
+        let unbegun_file = (range == (0..u64::MAX) && self.sources[file].is_downloaded()).then_some(file);
         let stop = self.stop.child_token();
         let download = Download {
             shared: self.clone(),
@@ -170,7 +178,41 @@ impl Downloads {
             stop: stop.clone(),
         };
         tokio::spawn(download.run());
-        Reader { blocks, block: Some(Bytes::new()), _stop: stop.drop_guard(), _downloads: self.clone() }
+        Reader {
+            blocks,
+            block: Some(Bytes::new()),
+            unbegun_file,
+            hasher: None,
+            _stop: stop.drop_guard(),
+            downloads: self.clone(),
+        }
+    }
+
+    /// Whether a reply has stated this file's checksum.
+    pub fn has_checksum(&self, file: usize) -> bool {
+        matches!(self.checksums.lock().unwrap().get(&file), Some(Some(_)))
+    }
+}
+
+impl Reader {
+    /// Takes each block of the file, and fails at its end unless they have the checksum that its server states.
+    fn compare(&mut self, block: &[u8]) -> Result<(), SourceFailure> {
+        let stated = |file| self.downloads.checksums.lock().unwrap().get(&file).cloned();
+        if let Some(file) = self.unbegun_file.take() {
+            self.hasher = match stated(file) {
+                Some(stated) => stated.map(|stated| (file, ChecksumHasher::new(Some(&stated)))),
+                // These blocks are from an earlier try, and the server has yet to be asked for the rest.
+                None => Some((file, ChecksumHasher::new(None))),
+            };
+        }
+        self.hasher.iter_mut().for_each(|(_, hasher)| hasher.update(block));
+        if let Some((file, hasher)) = self.hasher.take_if(|_| block.is_empty())
+            && stated(file).flatten().is_some_and(|stated| stated.and(&hasher.finish()).is_none())
+        {
+            _ = self.downloads.failure.set((file, SourceFailure::WrongChecksum));
+            return Err(SourceFailure::WrongChecksum);
+        }
+        Ok(())
     }
 }
 
@@ -179,6 +221,7 @@ impl Read for Reader {
         if self.block.as_ref().is_some_and(Bytes::is_empty) {
             self.block = Some(Bytes::new());
             let next = self.blocks.blocking_recv().ok_or_else(|| io::Error::other(stopped()))?;
+            self.compare(&next).map_err(io::Error::other)?;
             self.block = Some(next).filter(|block| !block.is_empty());
         }
         let Some(block) = &mut self.block else { return Ok(0) };
@@ -216,6 +259,8 @@ impl Download {
         if !self.source().is_downloaded() {
             return Ok(reply);
         }
+        let note = |stated: &mut Option<_>| *stated = stated.take().or(reply.checksum.clone());
+        note(self.shared.checksums.lock().unwrap().entry(self.file).or_default());
         self.shared.lacks_ranges.fetch_or(reply.range.is_none(), Relaxed);
         Ok(Reply { chunks: self.shared.notary.store.link.down.pace(reply.chunks), ..reply })
     }

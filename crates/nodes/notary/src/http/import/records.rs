@@ -31,6 +31,9 @@ pub struct TaskOutput {
     /// Those that it has read, by their numbers, and under their shown names, which have no secret in them.
     pub files: BTreeMap<usize, InputSummary>,
     pub warnings: Vec<String>,
+    /// What a summary does not carry, by the same numbers.
+    #[serde(default)]
+    pub observed: BTreeMap<usize, assay_program::Observed>,
 }
 
 /// Saves a record, if the ledger grants its room and the store takes it.

@@ -136,7 +136,7 @@ impl StoredFile {
             };
             blocking(read).await.map_err(failure)
         });
-        Ok(Reply { range, marks_its_end: true, chunks: chunks.boxed() })
+        Ok(Reply { range, marks_its_end: true, checksum: None, chunks: chunks.boxed() })
     }
 }
 

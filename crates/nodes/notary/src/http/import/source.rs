@@ -42,6 +42,8 @@ pub struct Reply {
     pub range: Option<Range<u64>>,
     /// Whether a connection that breaks can be told from the end of the body.
     pub marks_its_end: bool,
+    /// What the server says that the whole file has.
+    pub checksum: Option<assay_program::StatedChecksum>,
     pub chunks: Chunks,
 }
 
@@ -73,6 +75,12 @@ pub enum SourceFailure {
     Empty,
     #[error("it has changed since the import began")]
     Changed,
+    /// The bytes that came are not those whose checksum the server states.
+    #[error(
+        "what came does not have the checksum that its server states. Try again. If the server's checksum is out of date, download \
+         the file, and give that"
+    )]
+    WrongChecksum,
     /// This notary has failed, and another may not.
     #[error("{0}")]
     Local(String),

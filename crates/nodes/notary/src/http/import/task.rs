@@ -134,6 +134,9 @@ impl Task {
         };
         _ = send_progress().await;
         if let Some((file, failure)) = downloads.failure.get() {
+            if matches!(failure, SourceFailure::WrongChecksum) {
+                spool.clear();
+            }
             return Err(source_problem(&downloads.sources()[*file], failure).await);
         }
         // What a file without a version brought may have been an error page, and may be out of date by the next try.
@@ -230,8 +233,10 @@ impl Task {
             return Err(Cause::Conflict.because("the pipeline does not read these files"));
         }
         let was_read = |file: &InputSummary| file.bytes > 0 || file.records > 0 || file.sha256.is_some();
+        let observed = files.iter().map(|file| file.observed.clone()).enumerate();
+        let observed = observed.filter(|(_, observed)| *observed != Default::default()).collect();
         let files = files.into_iter().enumerate().filter(|(_, file)| was_read(file)).collect();
-        Ok(TaskOutput { parts, files, warnings })
+        Ok(TaskOutput { parts, files, warnings, observed })
     }
 
     async fn save(&self, part: Piece) -> Result<Signed<StorageAck>, Error> {
@@ -281,19 +286,25 @@ fn cutting(task: &ImportTask) -> Result<CutOptions, Problem> {
 async fn is_divisible(downloads: &Arc<Downloads>) -> Result<bool, Problem> {
     let file = downloads.input_file(0);
     let can_be_split = blocking(move || Ok(file.can_be_split())).await?.map_err(cut_problem)?;
-    Ok(can_be_split && !downloads.lacks_ranges.load(Relaxed))
+    if !can_be_split || downloads.lacks_ranges.load(Relaxed) {
+        return Ok(false);
+    }
+    // A server's checksum is compared as the whole file passes. Each block of bgzip has its own.
+    let file = downloads.input_file(0);
+    Ok(!downloads.has_checksum(0) || blocking(move || Ok(file.compressor().is_some())).await?)
 }
 
 fn done(record: TaskRecord, sources: &[Source]) -> Imported {
     match record {
-        TaskRecord::Done(TaskOutput { parts, files: mut read, .. }) => {
+        TaskRecord::Done(TaskOutput { parts, files: mut read, mut observed, .. }) => {
             let unread =
                 |url| InputSummary { name: shown_name(url), bytes: 0, records: 0, ..Default::default() };
             let files = sources.iter().enumerate();
             let files = files
                 .map(|(at, file)| read.remove(&at).unwrap_or_else(|| unread(&file.listed.url)))
                 .collect();
-            Imported::Done { parts: parts.iter().map(|part| part.hash).collect(), files }
+            let observed = (0..sources.len()).map(|at| observed.remove(&at).unwrap_or_default()).collect();
+            Imported::Done { parts: parts.iter().map(|part| part.hash).collect(), files, observed }
         }
         TaskRecord::Divisible => Imported::Divisible,
     }
@@ -306,6 +317,7 @@ pub async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem
         SourceFailure::Denied(_)
         | SourceFailure::Changed
         | SourceFailure::Unusable(_)
+        | SourceFailure::WrongChecksum
         | SourceFailure::Empty => Cause::Conflict,
         SourceFailure::Absent(_) | SourceFailure::WrongRange => Cause::NotFound,
         SourceFailure::Passing(_) if source.is_served().await => Cause::NotFound,

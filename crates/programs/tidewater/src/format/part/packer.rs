@@ -11,6 +11,17 @@ use crate::{PackedFor, Packing, cpu, format::sequence_sum::sum_of, params::K_MIN
 const CHUNK_BASES_MIN: usize = 128;
 const _: () = assert!(CHUNK_BASES_MIN / 4 > REPEATED_BASES, "a sequence that is split has enough to repeat");
 
+/// IUPAC's codes, `X` for a masked base, and `.` for one that old instruments could not call.
+const IS_OF_DNA: [bool; 256] = {
+    let (codes, mut table, mut at) = (b"ACGTNRYSWKMBDHVX.", [false; 256], 0);
+    while at < codes.len() {
+        table[codes[at] as usize] = true;
+        table[codes[at].to_ascii_lowercase() as usize] = true;
+        at += 1;
+    }
+    table
+};
+
 /// Counts of what a [`Packer`] was given.
 #[derive(Clone, Copy, Default)]
 pub struct LetterCounts {
@@ -21,6 +32,8 @@ pub struct LetterCounts {
     pub masked: u64,
     /// The letters that are spaces or tabs.
     pub blanks: u64,
+    /// The letters that stand for no base of DNA, known or unknown, such as RNA's `U` and an alignment's `-`.
+    pub foreign: u64,
     pub kmers: u64,
     /// How many k-mers there would be if every letter were a base.
     pub kmers_max: u64,
@@ -72,6 +85,7 @@ impl<'a, 'p> Packer<'a, 'p> {
             return self.append(text);
         }
         self.seen.blanks += text.iter().filter(|&&letter| letter <= b' ').count() as u64;
+        self.seen.foreign += text.iter().filter(|&&letter| !IS_OF_DNA[usize::from(letter)]).count() as u64;
         for (index, letters) in text.split(|&letter| !is_base(letter)).enumerate() {
             if index > 0 {
                 self.end_sequence();

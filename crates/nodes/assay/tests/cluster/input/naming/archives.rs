@@ -8,11 +8,12 @@ fn an_archive_gives_the_root_of_its_members_wherever_it_is_read_and_a_damaged_on
     scene.run(
         "mkdir run; cp a.fq run; gzip < b.fq > run/b.fq.gz; samtools import -o run/c.bam c.fq; md5sum *.fq > run/MD5.txt
          tar -cf r.tar run; tar -czf r.tgz run; tar -cJf r.txz --format=pax run; zip -qr -fz r.zip run; zip -qr - run | cat > piped.zip
+         zip -qr -s 64m split.zip run; mkdir @eaDir; head -c 9000000 /dev/urandom > x.pdf; tar -c @eaDir run x.pdf | bgzip -l 1 > r.bgz
          zip -qr -P word locked.zip run; ln -s ../a.fq run/link.fq; zip -qry link.zip run
          head -c -4 r.tgz > cut.tgz; head -c -4 r.zip > cut.zip; printf 'sample,file\\nann,r.zip\\n' > sheet.csv",
     );
     let root = scene.reference("--min-count 1 a.fq b.fq c.fq");
-    for archive in ["r.tar", "r.txz", "piped.zip", "- < r.tgz"] {
+    for archive in ["r.tar", "r.txz", "piped.zip", "split.zip", "r.bgz", "- < r.tgz"] {
         assert_eq!(scene.reference(&format!("--min-count 1 {archive}")), root, "{archive}");
     }
     for archive in ["r.tgz", "s3://lab/r.tgz", "s3://lab/r.zip"] {

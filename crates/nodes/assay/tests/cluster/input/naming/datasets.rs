@@ -20,7 +20,10 @@ fn a_pipeline_reads_a_dataset_in_its_place_and_cut_as_its_files_would_be() {
         assert!(inputs.into_iter().map(|file| (file.name, file.sha256)).eq(files.split(' ').map(as_given)));
     }
     scene.expect_refusal(&format!("--pipeline show a.fq {a}"), "is given more than once");
-    scene.expect_refusal(&format!("--pipeline show {a} s3://lab/c.fq"), "Give each URL as --from-command");
+    scene.expect_refusal(
+        &format!("--pipeline show {a} s3://lab/c.fq"),
+        "For each URL, read it with --from-command",
+    );
     scene.expect_refusal(
         &format!("--pipeline show {} b.fq", scene.keep("a.fq")),
         "packed for counting k-mers",

@@ -16,9 +16,13 @@ fn a_pipe_is_refused_unless_it_is_trusted_and_then_every_receipt_that_rests_on_i
         "printf 'sample,file\\nann,fifo\\n' > s.csv; assay job submit --samples s.csv",
         &format!("assay job add {opened} --source 0 fifo"),
         "assay reference --out out fifo",
+        "sed 's/tasks/side_inputs = [\"fifo\"], &/' show > side; cat b.fq > fifo & assay job submit --pipeline side a.fq",
     ] {
         let said = scene.bash(line).env_remove("ASSAY_TRUST_PIPE").succeed().expect_err(line).to_string();
-        assert!(said.contains("is a pipe") && said.contains("--from-command"), "{said}");
+        assert!(
+            said.contains("is a pipe") && said.contains("--from-command") != line.contains("side"),
+            "{said}"
+        );
     }
     assert_eq!(scene.job_count(), 0);
 

@@ -137,6 +137,12 @@ impl Download {
     async fn keep_and_give(&mut self, block: Bytes) -> Result<(), SourceFailure> {
         match self.spool() {
             _ if block.is_empty() => Ok(()),
+            // The next try must have a reply, to learn the checksum from.
+            _ if self.shared.has_checksum(self.file)
+                && self.due.end - self.due.start == block.len() as u64 =>
+            {
+                self.give(block).await
+            }
             Some(spool) => {
                 let keeping = spool.keep(self.file, self.due.start, block.clone());
                 tokio::join!(keeping, self.give(block)).1

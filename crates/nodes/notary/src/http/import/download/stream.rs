@@ -78,7 +78,7 @@ impl Download {
             offset += chunk.len() as u64;
             if let Some(size) = size.filter(|&size| offset > size) {
                 return Err(SourceFailure::Unusable(format!(
-                    "the server sends more than the {size} bytes that it said it has. Use a pipe from curl"
+                    "the server sends more than the {size} bytes that it said it has. Download it, check it, and give the file"
                 )));
             }
             if !new.is_empty() {

@@ -1,0 +1,164 @@
+//! What reading a file has shown that may be a reason to refuse it, but that its submitter can overrule.
+//!
+//! The reader may be a notary, which knows no flags, and a file's mate may be read on another. So readers only report, and the client
+//! judges. None of this is stored with the job.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+/// So many members of one archive are compared with their mates.
+const FILES_MAX: usize = 10_000;
+
+/// What was seen of one input file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observed {
+    /// The first reason why it may not be what was meant, with its name in front.
+    pub doubt: Option<String>,
+    /// Itself, or each of its members, if that is FASTQ or empty.
+    files: Vec<FastqFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct FastqFile {
+    name: String,
+    reads: u64,
+    first: Option<FirstRead>,
+}
+
+/// What a file's first header says of its mate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FirstRead {
+    /// A hash of the name that it shares with its mate.
+    name: u64,
+    /// Which of the two it is, if it says so.
+    side: Option<Side>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Side {
+    First,
+    Second,
+}
+
+impl Side {
+    fn of(digit: u8) -> Option<Self> {
+        match digit {
+            b'1' => Some(Self::First),
+            b'2' => Some(Self::Second),
+            _ => None,
+        }
+    }
+}
+
+impl FirstRead {
+    pub fn of(header: &[u8]) -> Self {
+        let mut words = header.split(u8::is_ascii_whitespace);
+        let side = words.clone().find_map(|word| match *word {
+            [.., b'/', digit] | [digit, b':', b'N' | b'Y', b':', ..] => Side::of(digit),
+            _ => None,
+        });
+        let ([name @ .., b'/', b'1' | b'2'] | name) = words.next().unwrap_or_default();
+        Self { name: XxHash3_128::oneshot(name) as u64, side }
+    }
+}
+
+impl Observed {
+    /// For a file of FASTQ or a slice of one. Only the first slice has the `first` read.
+    pub(crate) fn of_fastq(name: &str, reads: u64, first: Option<FirstRead>) -> Self {
+        Self { doubt: None, files: vec![FastqFile { name: name.into(), reads, first }] }
+    }
+
+    /// Adds what was seen in another slice of the file, or another member of the archive.
+    pub fn add(&mut self, other: &Self) {
+        self.doubt = self.doubt.take().or_else(|| other.doubt.clone());
+        for file in &other.files {
+            let has_room = self.files.len() < FILES_MAX;
+            match self.files.last_mut() {
+                Some(last) if last.name == file.name => {
+                    last.reads += file.reads;
+                    last.first = last.first.or(file.first);
+                }
+                _ if has_room => self.files.push(file.clone()),
+                _ => {}
+            }
+        }
+    }
+
+    /// Two files of mates that have unequal numbers of reads, each with its number.
+    ///
+    /// A file's name proves nothing, since `lane_1.fq` has no mate. Nor does a read's, since simulators call every first read alike.
+    /// So their first reads must share a name, and either the files' names must pair up, or those reads be the only `/1` and `/2`.
+    pub fn unequal_mates<'a>(all: impl Iterator<Item = &'a Self>) -> Option<[(&'a str, u64); 2]> {
+        let (mut by_file_name, mut by_read_name) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for file in all.flat_map(|observed| &observed.files) {
+            if let Some((shared, side)) = split_at_side(&file.name) {
+                by_file_name.entry(shared).or_default().push((side, file));
+            }
+            if let Some(FirstRead { name, side: Some(side) }) = file.first {
+                by_read_name.entry(name).or_default().push((side, file));
+            }
+        }
+        let groups = by_file_name.into_values().chain(by_read_name.into_values());
+        groups.into_iter().find_map(|mut group| {
+            group.sort_by_key(|&(side, _)| side);
+            let [(Side::First, one), (Side::Second, other)] = group[..] else { return None };
+            let fits = |read: FirstRead, side| read.side.is_none_or(|said| said == side);
+            let are_mates = match (one.first, other.first) {
+                (Some(one), Some(other)) => {
+                    one.name == other.name && (one.side.is_none() || one.side != other.side)
+                }
+                // An empty file has only its name.
+                (Some(read), None) => other.reads == 0 && fits(read, Side::First),
+                (None, Some(read)) => one.reads == 0 && fits(read, Side::Second),
+                (None, None) => false,
+            };
+            (are_mates && one.reads != other.reads).then(|| [one, other].map(|it| (&*it.name, it.reads)))
+        })
+    }
+}
+
+/// What a file's name has before and after its last `R1` or `R2`, or else its last `_1` or `_2`, and which of the two that is.
+fn split_at_side(name: &str) -> Option<([&str; 2], Side)> {
+    let (letters, start) = (name.as_bytes(), name.rfind(['/', '\\']).map_or(0, |at| at + 1));
+    let is_break = |at: usize| letters.get(at).is_none_or(|letter| !letter.is_ascii_alphanumeric());
+    let digits =
+        || (start + 1..letters.len()).rev().filter(|&at| Side::of(letters[at]).is_some() && is_break(at + 1));
+    let at =
+        digits().find(|&at| letters[at - 1] == b'R').or_else(|| digits().find(|&at| is_break(at - 1)))?;
+    Some(([&name[..at], &name[at + 1..]], Side::of(letters[at])?))
+}
+
+#[test]
+fn only_files_that_are_mates_must_have_as_many_reads() {
+    let are_unequal_mates = |files: &[(&str, &str)]| {
+        let observe = |(reads, (name, header)): (u64, &(&str, &str))| match header.is_empty() {
+            true => Observed::of_fastq(name, 0, None),
+            false => Observed::of_fastq(name, reads, Some(FirstRead::of(header.as_bytes()))),
+        };
+        Observed::unequal_mates(Vec::from_iter((1..).zip(files).map(observe)).iter()).is_some()
+    };
+    for mates in [
+        [("s_S1_L001_R1_001.fq.gz", "@M:1 1:N:0:AC"), ("s_S1_L001_R2_001.fq.gz", "@M:1 2:N:0:AC")],
+        [("ena/SRR7_2.fastq", "@SRR7.1 1 length=9"), ("ena/SRR7_1.fastq", "@SRR7.1 1 length=9")],
+        [("forward", "@a/1"), ("reverse", "@a/2")],
+        [("x.tar(s_1_1_sequence.txt)", "@a"), ("x.tar(s_1_2_sequence.txt)", "@a")],
+        [("s_R1.fq", "@a/1"), ("s_R2.fq", "")],
+    ] {
+        assert!(are_unequal_mates(&mates), "{mates:?}");
+    }
+    for others in [
+        &[("lane_1.fq", "@M:1:9 1:N:0:AC"), ("lane_2.fq", "@M:2:9 1:N:0:AC")][..],
+        &[("run_1.fq", "@r0/1"), ("run_2.fq", "@r0/1")],
+        &[("a_1_R1.fq", "@r0"), ("a_2_R1.fq", "@r0")],
+        &[("sample1.fq", "@r0"), ("sample2.fq", "@r0")],
+        &[("run_1/a.fq", "@r0"), ("run_2/a.fq", "@r0")],
+        &[("unpaired_1.fq", "@a/1"), ("unpaired_2.fq", "@b/2")],
+        &[("part_1.fq", ""), ("part_2.fq", "@a/1")],
+        &[("a", "@r0/1"), ("b", "@r0/2"), ("c", "@r0/1")],
+    ] {
+        assert!(!are_unequal_mates(others), "{others:?}");
+    }
+}

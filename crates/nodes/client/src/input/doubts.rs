@@ -1,0 +1,73 @@
+//! The doubts about an input that only its submitter can settle. Each is a refusal, which names the flag that settles it.
+
+use anyhow::{bail, ensure};
+use assay_program::{InputSummary, Observed};
+use clap::builder::FalseyValueParser;
+
+use super::{InputSource, Origin, beside::held_to_checksum_files};
+
+// What a submitter has stated about an input. Clap would show a doc comment as its commands' own.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Waivers {
+    /// Read pipes, which end in the same way whether their writer has finished or failed. The receipt records that you vouch for them
+    #[arg(long, env = "ASSAY_TRUST_PIPE", value_parser = FalseyValueParser::new())]
+    trust_pipe: bool,
+    /// Read files of mates that have unequal numbers of reads, as after each was filtered by itself
+    #[arg(long)]
+    allow_unequal_mates: bool,
+    /// Do not compare a file with a checksum that lies beside it, as in FILE.md5 or MD5SUMS
+    #[arg(long)]
+    ignore_checksum_files: bool,
+    /// Read a file as it is, though it seems not to be what was meant: RNA, sequences with spaces, or a web page
+    #[arg(long)]
+    as_is: bool,
+}
+
+impl Waivers {
+    /// Refuses what is in doubt before anything is read, and holds each file to the checksums beside it.
+    ///
+    /// That a pipe's data is compressed proves nothing, since `tool | gzip` ends well when `tool` fails.
+    pub(crate) fn apply(self, input: &mut InputSource) -> anyhow::Result<()> {
+        if let Some(pipe) = input.unwatched_pipe().filter(|_| !self.trust_pipe) {
+            bail!(
+                "{pipe} is a pipe. If its writer failed, part of the input would pass for all of it. Give the writer as \
+                 --from-command 'TOOL ARGS', whose failure is seen. Or give --trust-pipe, which a receipt will record"
+            );
+        }
+        input.waivers = self;
+        for local in &mut input.files {
+            if !self.ignore_checksum_files
+                && local.bytes.is_some()
+                && matches!(local.origin, Origin::ThisMachine)
+            {
+                local.file = held_to_checksum_files(local.file.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// For a URL whose end nothing vouches for.
+    pub(super) fn check_unsized(self, name: &str) -> anyhow::Result<()> {
+        ensure!(
+            self.trust_pipe,
+            "the server of {name} tells no size, so a reply that ended early would pass for all of it. Give its checksum in a sample \
+             sheet. Or give --trust-pipe, which the receipt will record"
+        );
+        Ok(())
+    }
+
+    /// Refuses what is in doubt once all has been `read`.
+    pub(crate) fn check_read(self, read: &[InputSummary]) -> anyhow::Result<()> {
+        let observed = || read.iter().map(|file| &file.observed);
+        if let Some(doubt) = observed().find_map(|it| it.doubt.as_ref()).filter(|_| !self.as_is) {
+            bail!("{doubt}. If the file is as you meant it, give --as-is");
+        }
+        match Observed::unequal_mates(observed()).filter(|_| !self.allow_unequal_mates) {
+            Some([(one, reads), (other, mates)]) => bail!(
+                "{one} has {reads} reads, but its mate {other} has {mates}, so one seems to be cut short. If each was filtered by \
+                 itself, give --allow-unequal-mates"
+            ),
+            None => Ok(()),
+        }
+    }
+}
