@@ -62,10 +62,11 @@ class Study(SearchableStudy):
         self.grid._run("study", "fetch", *flags(out=os.fspath(folder), only=only), self._text)
         return FetchedStudy(folder, only, _environment=self.grid._environment)
 
-    def publish(self, *, authors: str | Sequence[str] = (), **page: str) -> str:
+    def publish(self, *, authors: str | Sequence[str] = (), **page: str | bool) -> str:
         """Gives it a public page, with any of `title`, `description`, `licence` and `doi`, and returns the page's address.
 
-        It takes an admin token. Calling it again edits the page. To publish a later version too, call `at(version).publish()`.
+        It takes an admin token. To publish a later version too, call `at(version).publish()`. A published version keeps its
+        title, authors, licence and DOI, unless you pass `correct=True`.
         """
         return str(self.grid._run("study", "publish", *flags(author=authors, **page), self._text)["url"])
 

@@ -83,6 +83,10 @@ impl Ledger {
         let is_barred = match subject {
             Barrable::Account(name) => self.members.account(self.members.find(name)?).suspended,
             Barrable::Result(id) if self.study(*id).is_some() => self.published_study(*id).is_none(),
+            // It has been deleted. A list that missed its withdrawal would otherwise vouch for it for ever.
+            Barrable::Result(id) if self.format() >= 9 && self.job(*id).is_none() => {
+                self.added.standings.contains_key(subject).then_some(true)?
+            }
             Barrable::Result(id) => self.own_page(self.job(*id)?.id).is_none(),
         };
         let admissions = self.added.standings.get(subject).map_or(0, |record| record.admissions);
@@ -105,7 +109,9 @@ impl Ledger {
     pub(crate) fn note_unpublished(&mut self, id: JobId) {
         if self.format() >= 6 {
             self.added.standings.entry(Barrable::Result(id)).or_default().recalled = None;
-            // A job is forgotten only after it has been unpublished, so this bounds the table.
+        }
+        // From format 9 a record stays. It takes some tens of bytes, and only an operator can add one.
+        if (6..9).contains(&self.format()) {
             let known =
                 self.added.standings.clone().into_iter().filter(|(it, _)| self.standing(it).is_some());
             self.added.standings = known.collect();

@@ -312,3 +312,8 @@ fn a_host_with_a_new_disk_serves_nothing_that_was_barred_before_a_restore() {
 fn a_false_table_that_fills_every_disk_stops_no_job() {
     play("swollen-output-stops-job", None);
 }
+
+#[test]
+fn a_restore_revives_no_capability_of_a_token_that_it_has_forgotten() {
+    play("restore-revives-revoked-pass", None);
+}

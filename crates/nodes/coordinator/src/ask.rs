@@ -111,7 +111,11 @@ async fn answer(
         (Requester::Notary(_), Ask::RevokedTokens) => {
             shared.barred.check_is_logged().map_err(|_| Unavailable::CatchingUp)?;
             match replica.read(|ledger| crate::rotation::void_tokens(shared, ledger)).await? {
-                Ok(tokens) => Reply::RevokedTokens(tokens),
+                Ok(tokens) => {
+                    let mut all = shared.barred.tokens().await;
+                    all.extend(tokens);
+                    Reply::RevokedTokens(all.into_iter().collect())
+                }
                 Err(problem) => Reply::Unavailable(problem.message),
             }
         }

@@ -216,6 +216,11 @@ impl Barred {
         (has_all && self.is_logged.load(SeqCst)).then_some(()).ok_or_else(|| Cause::Unavailable.because(why))
     }
 
+    /// The revoked tokens, with those that a restore has made the ledger forget. Their capabilities may still be in force.
+    pub async fn tokens(&self) -> BTreeSet<Hash> {
+        self.current.lock().await.list.tokens.clone()
+    }
+
     /// Each whole restore begins a new incarnation.
     fn may_be_restored(&self) -> bool {
         self.incarnation.get() != Some(&Incarnation::first())
@@ -235,7 +240,9 @@ pub(crate) async fn keep_current(shared: Arc<Shared>) {
         }
     }
     loop {
-        save(&shared).await;
+        if let Err(why) = try_to_save(&shared).await {
+            tracing::debug!(%why, "cannot save the list of revocations yet");
+        }
         if let Err(why) = recall(&shared).await {
             tracing::debug!(%why, "cannot recall what the ledger has forgotten yet");
         }
@@ -278,11 +285,14 @@ async fn recall(shared: &Shared) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Writes the list if it has changed. After a failure the next call tries again, and a revocation holds all the same.
-pub(crate) async fn save(shared: &Shared) {
-    if let Err(why) = try_to_save(shared).await {
-        tracing::debug!(%why, "cannot save the list of revocations yet");
-    }
+/// Writes the list with every order so far, and returns whether it could. After a failure the timer tries again.
+///
+/// A list must not follow a restored ledger before that has been held against the others, or it would vouch for all of it.
+pub(crate) async fn save(shared: &Shared) -> bool {
+    // A follower applies an order only after it has been confirmed, and a read waits for that.
+    shared.barred.check_is_logged().is_ok()
+        && shared.replica.read(|_| ()).await.is_ok()
+        && try_to_save(shared).await.is_ok()
 }
 
 async fn try_to_save(shared: &Shared) -> anyhow::Result<()> {

@@ -75,6 +75,7 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
         .route("/v1/jobs/{job}/proof", post(lookup::prove))
         .route("/v1/jobs/{job}/search", post(lookup::search))
         .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
+        .route_layer(from_fn_with_state(notary.revoked_tokens.clone(), revocation::refuse_unchecked))
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_reads));
     saving
         .merge(reading)

@@ -133,3 +133,24 @@ fn a_version_keeps_its_page_through_an_upgrade_a_later_version_and_a_withdrawal(
     assert_eq!(grid.titles_and_dates(), both);
     assert!(grid.ledger.published_sample(JobId(2)).is_none());
 }
+
+#[test]
+fn a_list_that_missed_a_withdrawal_learns_of_it_after_the_study_is_deleted() {
+    let mut grid = Grid::with_two_versions(9);
+    let standing = |grid: &Grid| grid.ledger.standings().find(|(it, _)| *it == Barrable::Result(STUDY));
+    grid.publish_version(1, "March", 0);
+    let (subject, public) = standing(&grid).unwrap();
+    grid.on_study(StudyAction::Unpublish(STUDY));
+    grid.on_study(StudyAction::Delete(STUDY, 0));
+    grid.run(3, 0);
+    for page in [Some(page("Three", 0)), None] {
+        grid.order(Action::SetPublication(JobId(3), page));
+    }
+    assert_eq!(standing(&grid), Some((subject.clone(), public.barred())));
+
+    grid.apply(grid.ledger.due_recall(&subject, public.barred_over_any_list()).unwrap());
+    assert!(
+        grid.ledger.due_recall(&subject, public.barred_over_any_list()).is_none(),
+        "it would be logged for ever"
+    );
+}

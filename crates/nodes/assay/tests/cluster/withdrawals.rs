@@ -2,9 +2,9 @@
 
 use std::{fs, time::Duration};
 
-use assay_api::{PublicResult, PublicStudy, StudyStatus};
+use assay_api::{Admission, PublicResult, PublicStudy, Scope, StudyStatus};
 use assay_lab::{
-    Cluster,
+    Cluster, Role,
     waiting::{block_on, until},
 };
 use serde::de::DeserializeOwned;
@@ -83,9 +83,14 @@ fn a_withdrawal_fails_until_a_majority_has_recorded_it_for_a_restore() {
     for order in [&format!("job publish {job}"), "study publish march", "invitation create eve"] {
         run(&cluster, order).unwrap();
     }
+    let lists = Vec::from_iter(cluster.nodes(Role::Coordinator).map(|node| node.dir.join("BARRED")));
+    for api in &cluster.manifest().api {
+        let token = block_on(cluster.client().create_token("thief", Scope::Submit)).unwrap().id.to_string();
+        run(&cluster, &format!("token revoke {token} --api {api}")).unwrap();
+        assert!(lists.iter().filter(|it| fs::read_to_string(it).unwrap().contains(&token)).count() >= 2);
+    }
     // No file can take the place of a folder.
-    let lists = ["coordinator-0", "coordinator-1"].map(|name| cluster.node(name).unwrap().dir.join("BARRED"));
-    for list in &lists {
+    for list in &lists[..2] {
         let replace = || Ok(fs::remove_file(list).and_then(|()| fs::create_dir(list)).ok());
         until("its list to be replaced", TIMEOUT, replace).unwrap();
     }
@@ -101,7 +106,7 @@ fn a_withdrawal_fails_until_a_majority_has_recorded_it_for_a_restore() {
 /// Other systems have only one loopback address.
 #[cfg(target_os = "linux")]
 #[test]
-fn a_coordinator_with_no_majority_ends_its_public_downloads() {
+fn with_no_majority_a_coordinator_ends_its_public_downloads_and_a_notary_believes_no_token() {
     use futures::future::join_all;
     let (mut cluster, reads) = (cluster("--coordinators 3 --notaries 1 --workers 2"), Reads::new("20M", 1));
     let job = reads.expect_result(&cluster, reads.submit(&cluster, "--graph-tasks 1")).id;
@@ -111,9 +116,19 @@ fn a_coordinator_with_no_majority_ends_its_public_downloads() {
     let url = format!("{}/v1/public/results/{job}/file?path={}", cluster.manifest().api[0], largest.path);
     let download = async |host| stranger(host).get(&url).send().await.unwrap().error_for_status().unwrap();
 
+    let Admission { notaries, capability, .. } = block_on(cluster.client().download_capability(job)).unwrap();
+    let with_token = || {
+        let request = stranger(1).get(format!("{}/v1/jobs/{job}/result/spectrum.histo", notaries[0]));
+        block_on(request.bearer_auth(&capability).send()).unwrap().status().as_u16()
+    };
+    assert_eq!(with_token(), 200);
+
     // Together these need the limit's whole rate for many seconds.
     let under_way = block_on(join_all((1..=60).map(download)));
     ["coordinator-1", "coordinator-2"].into_iter().for_each(|name| cluster.kill(name));
     let endings = block_on(join_all(under_way.into_iter().map(reqwest::Response::bytes)));
     assert!(endings.iter().any(Result::is_err));
+    until("the notary's refusal", TIMEOUT, || Ok((with_token() == 503).then_some(()))).unwrap();
+    ["coordinator-1", "coordinator-2"].into_iter().for_each(|name| cluster.restart(name).unwrap());
+    until("its return", TIMEOUT, || Ok((with_token() == 200).then_some(()))).unwrap();
 }

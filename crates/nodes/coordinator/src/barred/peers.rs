@@ -15,7 +15,7 @@ use assay_raft::recovery::majority;
 use axum::{Router, http::StatusCode, routing::post};
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{List, log, try_to_save};
+use super::{List, log, save};
 use crate::{
     Config,
     params::{BARRED_SAVE_WAIT_MAX, PEERS_TIMEOUT},
@@ -41,6 +41,7 @@ pub(crate) async fn log_peers_lists(shared: &Shared) -> anyhow::Result<()> {
         let survivors = theirs.iter().chain([&own]).filter(|list| list.has_followed_ledger).count();
         let theirs = theirs.into_iter().fold(List::default(), List::union);
         log(shared, &theirs).await?;
+        barred.current.lock().await.list.tokens.extend(&theirs.tokens);
         let all = theirs.union(own);
         if all.is_of_restore {
             // By the settings, since the grid may have grown after the backup.
@@ -65,13 +66,19 @@ async fn hide_unvouched(shared: &Shared, list: &List) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The list that a restore has left, until it is logged. After that only the standings, which vouch for what is public.
+/// The list that a restore has left, until it is logged. After that only the tokens, and the standings, which vouch for what is public.
 async fn own_list(Shared { barred, .. }: &Shared) -> List {
     match barred.before_restore.as_ref().filter(|_| !barred.is_logged.load(SeqCst)) {
         Some(unlogged) => unlogged.clone(),
         None => {
-            let List { ref standings, has_followed_ledger, .. } = barred.current.lock().await.list;
-            List { standings: standings.clone(), has_followed_ledger, ..List::default() }
+            let List { ref tokens, ref standings, has_followed_ledger, .. } =
+                barred.current.lock().await.list;
+            List {
+                tokens: tokens.clone(),
+                standings: standings.clone(),
+                has_followed_ledger,
+                ..List::default()
+            }
         }
     }
 }
@@ -95,7 +102,7 @@ pub(crate) async fn save_at_majority(shared: &Shared) -> Result<(), Problem> {
             client.call::<_, bool>(&member.peer, SAVE_PATH, &(), LIST_BYTES_MAX).await
         }));
     }
-    let own = timeout(BARRED_SAVE_WAIT_MAX, save_for_peer(shared)).await;
+    let own = timeout(BARRED_SAVE_WAIT_MAX, save(shared)).await;
     let mut saved = usize::from(own == Ok(true));
     while saved < majority(config.raft_members().count())
         && let Some(answer) = calls.join_next().await
@@ -109,13 +116,6 @@ pub(crate) async fn save_at_majority(shared: &Shared) -> Result<(), Problem> {
         ));
     }
     Ok(())
-}
-
-/// A list must not follow a restored ledger before that has been held against the others, or it would vouch for all of it.
-async fn save_for_peer(shared: &Shared) -> bool {
-    shared.barred.check_is_logged().is_ok()
-        && shared.replica.read(|_| ()).await.is_ok()
-        && try_to_save(shared).await.is_ok()
 }
 
 /// The names of the other coordinators that run a release from before 0.8.0. Only those lack this route.
@@ -147,9 +147,9 @@ async fn ask_peers(config: &Config) -> BTreeMap<NodeId, Result<String, Error>> {
 /// The other side of [`log_peers_lists`]. It sends JSON, as the file has it, so that a list may gain fields.
 pub(crate) fn routes(shared: Arc<Shared>) -> Router {
     let saver = shared.clone();
-    let save = async move || Postcard(save_for_peer(&saver).await);
+    let saved = async move || Postcard(save(&saver).await);
     let unlogged = async move || {
         Postcard(serde_json::to_string(&own_list(&shared).await).expect("our own types always serialize"))
     };
-    Router::new().route(PATH, post(unlogged)).route(SAVE_PATH, post(save))
+    Router::new().route(PATH, post(unlogged)).route(SAVE_PATH, post(saved))
 }
