@@ -103,6 +103,7 @@ impl Restore {
                     store.as_ref().context("--retired takes a host with a notary")?,
                 )?;
             }
+            folders.iter().try_for_each(|folder| folder.check_can_replace())?;
             anyhow::Ok(incarnation)
         };
         let incarnation = prepare().context("nothing was restored")?;

@@ -94,6 +94,11 @@ fn a_backup_that_cannot_read_the_bucket_asks_for_its_copy() {
     assert!(save_host(&cluster, 0).unwrap_err().contains("--bucket-is-copied"));
     run(&cluster, "cluster end-backup").unwrap_err();
     run(&cluster, "cluster end-backup --abandon").unwrap();
+
+    run(&cluster, "cluster begin-backup").unwrap();
+    on_host(&cluster, 0, "backup-host --bucket-is-copied host-0.tar").unwrap();
+    assert!(run(&cluster, "cluster end-backup").unwrap_err().contains("--bucket-is-checked"));
+    assert!(run(&cluster, "cluster end-backup --bucket-is-checked").unwrap().contains("provided that"));
 }
 
 #[test]

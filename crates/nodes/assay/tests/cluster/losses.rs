@@ -97,3 +97,27 @@ fn a_store_on_a_disk_of_its_own_is_probed_and_measured() {
     Command::new("python3").args(["-c", shut_down]).arg(&mount).succeed().unwrap();
     await_withdrawal("its disk fails");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_restore_replaces_nothing_while_a_jobs_folder_is_a_mount_point() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "")).id;
+    run(&cluster, "cluster begin-backup").and_then(|_| crate::backups::save_host(&cluster, 0)).unwrap();
+    let nodes = ["coordinator-0", "notary-0"];
+    nodes.into_iter().for_each(|node| cluster.kill(node));
+    let (store, linked) = (cluster.node("notary-0").unwrap().dir.join("store"), cluster.dir().join("linked"));
+    fs::rename(&store, &linked).and_then(|()| std::os::unix::fs::symlink(&linked, store)).unwrap();
+    let Ok(disk) = assay_torture::disk::LoopDisk::mount(&linked.join(job.to_string())) else {
+        return crate::skip("root and a loop device");
+    };
+    let restore = |cluster: &Cluster| crate::backups::on_host(cluster, 0, "restore --whole-grid host-0.tar");
+    let refusal = restore(&cluster).unwrap_err();
+    assert!(refusal.contains("nothing was restored") && refusal.contains(&job.to_string()), "{refusal}");
+
+    drop(disk);
+    restore(&cluster).unwrap();
+    nodes.into_iter().for_each(|node| cluster.restart(node).unwrap());
+    cluster.await_trusted().unwrap();
+    fetch(&cluster, job);
+}

@@ -33,6 +33,9 @@ pub enum ClusterCommand {
         /// Give it up, although some hosts have not been saved
         #[arg(long)]
         abandon: bool,
+        /// End it although no host's file has the bucket. You have checked your own copy of that, which the grid cannot
+        #[arg(long, conflicts_with = "abandon")]
+        bucket_is_checked: bool,
     },
     /// Let results and uploads expire again after a cold start
     ///
@@ -71,7 +74,9 @@ impl ClusterCommand {
             Self::Status => cluster_status(client, output).await,
             Self::Activate => activate::run(client, output).await,
             Self::BeginBackup => backup::begin(client, output).await,
-            Self::EndBackup { abandon } => backup::end(client, abandon, output).await,
+            Self::EndBackup { abandon, bucket_is_checked } => {
+                backup::end(client, abandon, bucket_is_checked, output).await
+            }
             Self::Confirm { delete_older } => {
                 client.confirm_ledger(delete_older).await?;
                 output.print(&json!({ "confirmed": true }), "The ledger is confirmed, and expiry goes on.")

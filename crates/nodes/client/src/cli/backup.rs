@@ -34,9 +34,14 @@ pub(super) async fn begin(client: &Client, output: Printer) -> anyhow::Result<()
     }
 }
 
-pub(super) async fn end(client: &Client, abandon: bool, output: Printer) -> anyhow::Result<()> {
+pub(super) async fn end(
+    client: &Client,
+    abandon: bool,
+    bucket_is_checked: bool,
+    output: Printer,
+) -> anyhow::Result<()> {
     let backup = client.backup().await?.context("no backup is under way")?;
-    let verdict = match complete(client, &backup).await {
+    let verdict = match complete(client, &backup, bucket_is_checked).await {
         Err(_) if abandon => {
             client.abandon_backup(backup.id).await?;
             "is given up, and its files cannot restore the grid"
@@ -47,7 +52,7 @@ pub(super) async fn end(client: &Client, abandon: bool, output: Printer) -> anyh
 }
 
 /// Ends the backup if the hosts' files have everything that it needs, and says how sure that is.
-async fn complete(client: &Client, backup: &Backup) -> anyhow::Result<&'static str> {
+async fn complete(client: &Client, backup: &Backup, bucket_is_checked: bool) -> anyhow::Result<&'static str> {
     ensure!(
         backup.stores_due.is_empty(),
         "the backup lacks {}. Run `assay backup-host FILE` there, or give it up with --abandon",
@@ -58,6 +63,10 @@ async fn complete(client: &Client, backup: &Backup) -> anyhow::Result<&'static s
             "has every host's file. Before 0.9.0 a grid cannot check that those hold everything"
         }
         check => match check?.filter(|check| check.id == backup.id).context(OVERTAKEN)?.leaves_bucket_out {
+            true if !bucket_is_checked => bail!(
+                "no host's file has the bucket, so the backup has no input and no result. Run `assay backup-host` on one host without \
+                 --bucket-is-copied. Or check that your own copy of the bucket is whole, and add --bucket-is-checked"
+            ),
             true => "is complete, provided that your own copy of the bucket is: no host's file has it",
             false => "is complete",
         },

@@ -138,16 +138,28 @@ impl NodeFolder {
         sync(self.dir())
     }
 
+    /// Fails if a part of a draft could not be put in place, since another disk is mounted there.
+    pub fn check_can_replace(&self) -> Result<()> {
+        for (name, place) in &self.elsewhere {
+            for entry in fs::read_dir(place.draft.path())? {
+                let entry = entry?.file_name();
+                anyhow::ensure!(
+                    place.can_move(name, &entry),
+                    "{} is a mount point or a link, so the backup's files cannot take its place. Unmount it or move it away, and run \
+                     this again",
+                    place.dir.join(entry).display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Puts the drafts in place, and returns the folders that have what was there.
     pub fn replace(&self) -> io::Result<Vec<PathBuf>> {
         let mut kept = Vec::new();
         for (name, place) in &self.elsewhere {
-            // A link among a store's own files is set aside like any of them, or the saved one could not take its name.
-            let moves = |entry: &OsStr| {
-                let path = place.dir.join(entry);
-                !is_foreign(&Path::new(name).join(entry))
-                    && (*name == STORE && path.is_symlink() || !is_elsewhere(&path))
-            };
+            let moves =
+                |entry: &OsStr| !is_foreign(&Path::new(name).join(entry)) && place.can_move(name, entry);
             kept.extend(place.replace(&self.owner, moves)?);
         }
         kept.extend(self.main.replace(&self.owner, |entry| !is_elsewhere(&self.dir().join(entry)))?);
@@ -165,6 +177,12 @@ impl Place {
         fs::remove_dir_all(dir.join(DRAFT)).ok();
         let draft = tempfile::Builder::new().prefix(DRAFT).rand_bytes(0).tempdir_in(&dir);
         Ok(Self { draft: draft.with_context(|| format!("cannot write to {}", dir.display()))?, dir })
+    }
+
+    /// A link among a store's own files is set aside like any of them, or the saved one could not take its name.
+    fn can_move(&self, own_name: &str, entry: &OsStr) -> bool {
+        let path = self.dir.join(entry);
+        own_name == STORE && path.is_symlink() || !is_elsewhere(&path)
     }
 
     fn replace(&self, owner: &fs::Metadata, moves: impl Fn(&OsStr) -> bool) -> io::Result<Option<PathBuf>> {
