@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use assay_api::{Admission, PublicResult, PublicStudy, Scope, StudyStatus};
 use assay_lab::{
-    Cluster, Role,
+    Cluster, Role, RunToEnd,
     waiting::{block_on, until},
 };
 use serde::de::DeserializeOwned;
@@ -131,4 +131,26 @@ fn with_no_majority_a_coordinator_ends_its_public_downloads_and_a_notary_believe
     until("the notary's refusal", TIMEOUT, || Ok((with_token() == 503).then_some(()))).unwrap();
     ["coordinator-1", "coordinator-2"].into_iter().for_each(|name| cluster.restart(name).unwrap());
     until("its return", TIMEOUT, || Ok((with_token() == 200).then_some(()))).unwrap();
+}
+
+#[test]
+fn a_receipt_with_a_local_folder_is_published_only_on_request() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let path = |name: &str| cluster.dir().join(name);
+    fs::write(path("empty.c"), "int main(void) { return 0; }").unwrap();
+    let mut cc = std::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc"));
+    cc.args(["empty.c", "-o", "empty.wasm"]).current_dir(cluster.dir()).succeed().unwrap();
+    let stage = format!(
+        "name = 'a'\ncommand = ['empty.wasm']\ntasks = 1\nfiles = ['out']\nside_inputs = [{:?}]",
+        path("empty.c")
+    );
+    fs::write(path("a.toml"), format!("[[stage]]\n{stage}")).unwrap();
+    let job = cluster.submit(["--pipeline".into(), path("a.toml")]).unwrap();
+    cluster.wait(job).unwrap();
+    let is_public = || public::<PublicResult>(&cluster, &format!("results/{job}")).is_some();
+    assert!(
+        run(&cluster, &format!("job publish {job}")).unwrap_err().contains("--show-folders") && !is_public()
+    );
+    run(&cluster, &format!("job publish {job} --show-folders")).unwrap();
+    assert!(is_public());
 }
