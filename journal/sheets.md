@@ -3,7 +3,7 @@
 - **Problem.** A review of a metagenomics study could use no sheet that it had. That of nf-core/fetchngs was refused for `fastq_ftp`, with the advice to call that `mate`, which would have counted each read twice.
   nf-core/mag's had no column that we knew. Any sample of two runs was refused, since its rows differ in `run_accession`.
 - **Decision.** One table of known columns ([`sheet/columns`](../crates/programs/sandbox/src/samples/sheet/columns.rs)). Rows are compared only in the columns that a pipeline reads. A stated checksum is compared in the reading that already gives the SHA-256.
-- **Status.** Current. The columns come from the tools' documents and from sheets in public repositories. No test has reached ENA itself.
+- **Status.** Current, as amended by [the rule for every cell](every-cell.md). The columns come from the tools' documents and from sheets in public repositories. No test has reached ENA itself.
 
 ## Columns
 
@@ -26,5 +26,3 @@
 
 A local file that is read in slices is already read once more for its SHA-256, and is checked there. An import with a checksum is not divided, since MD5 cannot be.
 A notary of 0.8.0 would ignore the request's new field, so the client refuses such an import until format 8 is active. A checksum beside a list, a pattern or a folder is refused, since no file would be held to it.
-
-A URL whose job exists already is not fetched again, so a checksum that is added to the sheet later is not compared.
