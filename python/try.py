@@ -170,6 +170,9 @@ with tempfile.TemporaryDirectory() as name:
     study.unpublish()
     study.delete(with_inputs=True)
     assert [it.name for it in grid.studies()] == ["april21"] and grid.datasets() == []
+    (folder / "sheet.csv").write_text('sample,file,raw\ncore 6",marsh.fq,/home/ann\n')
+    quoted = grid.submit_study(folder / "sheet.csv", "cores", ignore_column=["raw"])
+    assert list(quoted.wait().query(read)) == ['core 6"']
 
 # The test stops its workers when it reads this line, so the next job cannot end by itself.
 print("stop the workers", flush=True)

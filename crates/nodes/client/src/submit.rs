@@ -215,6 +215,9 @@ impl Client {
             Err(refusal) if is_conflict(&refusal) => return Err(self.naming_job(refusal, key).await),
             upload => upload?,
         };
+        if upload.submitted_input.is_none() && measured.imported.is_some() {
+            stated_before::check_resumed(self, key, opening.room.input_version).await?;
+        }
         if upload.submitted_input.is_none()
             && let Some(remark) =
                 request.inflow(&upload.draft, &measured).and_then(|inflow| inflow.remark(fleet))

@@ -12,10 +12,28 @@ use assay_program::{InputSummary, StatedChecksum, shown_name};
 
 use crate::{Client, input::StatedChecksums};
 
+/// How a note begins. Earlier releases noted other hashes in the same place.
+const MARK: &[u8] = b"stated";
+
 /// What to note with an import's key. `None` if nothing is stated.
 pub(super) fn note(found: &Measured, stated: &StatedChecksums) -> Option<Hash> {
     let of_each = Vec::from_iter(found.files.iter().map(|file| stated_of(file, stated)));
-    (!stated.is_empty()).then(|| Hash::of_value("assay stated checksums", &of_each))
+    let mut note = Hash::of_value("assay stated checksums", &of_each);
+    note.0[..MARK.len()].copy_from_slice(MARK);
+    (!stated.is_empty()).then_some(note)
+}
+
+/// Refuses to resume an import with other checksums than were noted. The note would vouch for what was never compared.
+pub(super) async fn check_resumed(client: &Client, key: &str, note: Option<Hash>) -> anyhow::Result<()> {
+    match client.key_use(key).await? {
+        Some(upload) if upload.input_version.is_some_and(|it| it.0.starts_with(MARK) && Some(it) != note) => {
+            bail!(
+                "its upload was begun with other checksums. To begin anew, run `assay job delete {}` and then this command",
+                upload.id
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Fails unless the files of the key's job, which were `found` again, are known to have the `stated` checksums.

@@ -36,3 +36,17 @@ fn a_sample_whose_url_changed_after_its_import_stopped_is_told_how_to_begin_anew
     cluster.command(["job", "delete", advice]).succeed().unwrap();
     submit().unwrap();
 }
+
+#[test]
+fn an_import_is_not_resumed_without_the_checksums_that_it_was_begun_with() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    let sheet = cluster.dir().join("sheet.csv");
+    fs::write(&sheet, format!("sample,file,md5\nharbour,{},{}\n", site.urls()[1], "0".repeat(32))).unwrap();
+    let submit =
+        |flags: &[&str]| cluster.command(["job", "submit", "--samples"]).arg(&sheet).args(flags).succeed();
+    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+    submit(&[]).unwrap_err();
+    site.set(|_, _| ());
+    let said = submit(&["--ignore-column", "md5"]).unwrap_err().to_string();
+    assert!(said.contains("begun with other checksums"), "{said}");
+}
