@@ -21,6 +21,7 @@ mod public;
 mod publication;
 mod receipt;
 mod scrapers;
+mod secret_url;
 pub mod signed_url;
 mod status;
 mod storage;
@@ -58,6 +59,7 @@ pub use receipt::{
     RemainingRisk, SignedReceipt, StageProof,
 };
 pub use scrapers::{Scrapers, metrics_token};
+pub use secret_url::SecretUrl;
 pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,

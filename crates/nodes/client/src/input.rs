@@ -240,9 +240,9 @@ impl LocalFile {
 /// Refuses a checksum that no file would be held to, since its name is not among those that are `read`.
 pub(crate) fn check_all_are_read<'a>(
     stated: &StatedChecksums,
-    read: impl Iterator<Item = &'a String>,
+    read: impl Iterator<Item = &'a (impl AsRef<str> + ?Sized + 'a)>,
 ) -> anyhow::Result<()> {
-    let read: std::collections::BTreeSet<_> = read.map(Path::new).collect();
+    let read: std::collections::BTreeSet<_> = read.map(|name| Path::new(name.as_ref())).collect();
     match stated.keys().find(|name| !read.contains(name.as_path())) {
         None => Ok(()),
         Some(name) => bail!(

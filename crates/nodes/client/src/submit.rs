@@ -19,7 +19,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, ReadSample, shown_name};
+use assay_program::{Catalog, CutError, CutOptions, InputSummary, InputUse, Program, ReadSample};
 use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
@@ -493,7 +493,7 @@ fn check_versions_known(found: &Measured, key: &str, job: JobId) -> anyhow::Resu
     let message = format!(
         "the key \"{key}\" already made job {job}, and the server of {} does not say whether that file has changed since. \
          Follow that job with: assay job wait {job}. To read the file again, choose another key, or delete that job",
-        shown_name(&file.url)
+        file.url
     );
     Err(Error::from(Cause::Conflict.because(message)).into())
 }

@@ -55,7 +55,7 @@ pub struct SideImport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoteFile {
     /// `s3://BUCKET/KEY`, `job:ID/PATH` with the whole id, or an archive's URL as the user gave it.
-    pub url: String,
+    pub url: crate::SecretUrl,
     /// Its size, if its server tells that.
     pub bytes: Option<u64>,
     /// Any other version is refused.

@@ -164,7 +164,7 @@ impl GivenInput {
         for name in &self.names {
             let files = if is_pattern(name) {
                 let objects = results.client.measure(&[name.display().to_string()]).await?.files;
-                objects.into_iter().map(|object| PathBuf::from(object.url)).collect()
+                objects.into_iter().map(|object| PathBuf::from(object.url.expose())).collect()
             } else {
                 results.expand(name).await?
             };

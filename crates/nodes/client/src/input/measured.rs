@@ -6,7 +6,7 @@ use assay_api::{
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
-use assay_program::{shown_name, stem_and_ending};
+use assay_program::stem_and_ending;
 use indicatif::ProgressBar;
 
 use super::{InputSource, LocalFile, ReadOptions, Waivers, check_all_are_read, set_length};
@@ -69,17 +69,20 @@ impl<'a> MeasuredInput<'a> {
         // Compressed data marks its own end.
         let is_unvouched = |file: &&RemoteFile| {
             file.bytes.is_none()
-                && guess_head(&shown_name(&file.url)) != [0x1f]
-                && !options.stated.contains_key(std::path::Path::new(&file.url))
+                && guess_head(&file.url.to_string()) != [0x1f]
+                && !options.stated.contains_key(std::path::Path::new(file.url.expose()))
         };
         let unvouched = imported.iter().flat_map(|found| &found.files).find(is_unvouched);
-        unvouched.map_or(Ok(()), |file| waivers.check_unsized(&shown_name(&file.url)))?;
+        unvouched.map_or(Ok(()), |file| waivers.check_unsized(&file.url.to_string()))?;
         let has_trusted_pipe = unvouched.is_some() || source.unwatched_pipe().is_some();
         if has_trusted_pipe {
             assay_api::check_can_trust_pipe(client.active_format().await?)?;
         }
         let input = Self { files, imported, samples, has_trusted_pipe, waivers: *waivers, urls };
-        check_all_are_read(&options.stated, local_names.chain(input.remote_files().map(|file| &file.url)))?;
+        check_all_are_read(
+            &options.stated,
+            local_names.map(String::as_str).chain(input.remote_files().map(|file| file.url.expose())),
+        )?;
         Ok(input)
     }
 
@@ -115,7 +118,7 @@ impl<'a> MeasuredInput<'a> {
     pub fn text_bytes(&self) -> u64 {
         let if_text = |name: &str, head: &[u8], bytes: Option<u64>| bytes.filter(|_| !may_be_bam(name, head));
         let local = self.files.iter().filter_map(|file| if_text(&file.file.name, &file.head, file.bytes));
-        let remote = self.remote_files().map(|file| (shown_name(&file.url), file.bytes));
+        let remote = self.remote_files().map(|file| (file.url.to_string(), file.bytes));
         local
             .chain(remote.filter_map(|(name, bytes)| if_text(&name, &guess_head(&name), bytes)))
             .fold(0, u64::saturating_add)

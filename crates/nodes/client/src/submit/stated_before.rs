@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use assay_api::notary::{Measured, RemoteFile};
 use assay_commitment::Hash;
-use assay_program::{InputSummary, StatedChecksum, shown_name};
+use assay_program::{InputSummary, StatedChecksum};
 
 use crate::{Client, input::StatedChecksums};
 
@@ -50,7 +50,7 @@ pub(super) async fn check(
     }
     let recorded = job.files.unwrap_or_default();
     for (at, file) in found.files.iter().enumerate() {
-        let name = shown_name(&file.url);
+        let name = file.url.to_string();
         let unlisted = InputSummary { name, ..Default::default() };
         let recorded = recorded.get(at).filter(|it| it.name == unlisted.name).unwrap_or(&unlisted);
         if let Some(Err(why)) = stated_of(file, stated).map(|stated| check_recorded(recorded, stated)) {
@@ -74,5 +74,5 @@ pub(crate) fn check_recorded(recorded: &InputSummary, stated: &StatedChecksum) -
 }
 
 fn stated_of<'a>(file: &RemoteFile, stated: &'a StatedChecksums) -> Option<&'a StatedChecksum> {
-    stated.get(Path::new(&file.url))
+    stated.get(Path::new(file.url.expose()))
 }

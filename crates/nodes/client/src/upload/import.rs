@@ -23,7 +23,7 @@ use assay_api::{
 };
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_program::{CutOptions, InputShare, InputSummary, StatedChecksum, shown_name};
+use assay_program::{CutOptions, InputShare, InputSummary, StatedChecksum};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -102,7 +102,7 @@ impl Tries {
     fn limit_outage(&mut self, problem: Problem, files: &[RemoteFile], now: Instant) -> Problem {
         let is_of_a_server = problem.cause == Cause::Unavailable
             && files.iter().any(|file| {
-                in_result(&file.url).is_none() && problem.message.starts_with(&shown_name(&file.url))
+                in_result(file.url.expose()).is_none() && problem.message.starts_with(&file.url.to_string())
             });
         if is_of_a_server && now - *self.down_since.get_or_insert(now) > SERVER_WAIT_MAX {
             let hours = SERVER_WAIT_MAX.as_secs() / 3600;
@@ -218,7 +218,7 @@ impl Import<'_> {
 
     fn stated_for(&self, files: &[RemoteFile]) -> Vec<(usize, StatedChecksum)> {
         let stated =
-            |(at, file): (_, &RemoteFile)| Some((at, self.stated.get(Path::new(&file.url))?.clone()));
+            |(at, file): (_, &RemoteFile)| Some((at, self.stated.get(Path::new(file.url.expose()))?.clone()));
         files.iter().enumerate().filter_map(stated).collect()
     }
 
@@ -287,7 +287,7 @@ impl Import<'_> {
         task: &ImportTask,
         tries: &Mutex<Tries>,
     ) -> Result<Option<Outcome>, RequestFailure> {
-        let urls: Vec<_> = task.files.iter().map(|file| &file.url).collect();
+        let urls: Vec<_> = task.files.iter().map(|file| file.url.expose()).collect();
         let task =
             &ImportTask { capabilities: self.uploader.client.capabilities_for(&urls).await?, ..task.clone() };
         let mut lines =

@@ -89,7 +89,7 @@ pub async fn size(
 ) -> Result<Response, Problem> {
     let lane = api.imports.lanes.take(submitter.clone(), None).await;
     let ImportQuery { urls, capabilities } = read_request(body).await?;
-    check_urls(urls.iter())?;
+    check_urls(urls.iter().map(String::as_str))?;
     let results = Results::allowed_by(&api, &submitter, &capabilities).await?;
     Ok(respond(|updates| async move {
         let _lane = lane;
@@ -128,11 +128,11 @@ async fn read_request<T: DeserializeOwned + Send + 'static>(body: Body) -> Resul
 }
 
 /// Refuses what no job could read, before it costs anything more.
-fn check_urls<'a>(urls: impl Iterator<Item = &'a String> + Clone) -> Result<(), Problem> {
+fn check_urls<'a>(urls: impl Iterator<Item = &'a str> + Clone) -> Result<(), Problem> {
     if urls.clone().any(|url| url.len() > URL_BYTES_MAX) {
         return Err(invalid(format!("a URL has over {URL_BYTES_MAX} bytes")));
     }
-    Submission::check_file_names(urls.map(|url| shown_name(url)))
+    Submission::check_file_names(urls.map(shown_name))
 }
 
 /// Sends the updates of `work`, and then its outcome. It is dropped if the client goes.
@@ -161,5 +161,8 @@ async fn a_request_is_refused_before_it_takes_many_times_its_size() {
         let body = format!(r#"{{"urls": {urls}, "capabilities": {capabilities}}}"#);
         assert_eq!(read_request::<ImportQuery>(body.into()).await.err(), Some(invalid(TOO_MANY_URLS)));
     }
-    assert!(check_urls([format!("https://a/b?{}", "&".repeat(URL_BYTES_MAX))].iter()).is_err());
+    assert!(
+        check_urls([format!("https://a/b?{}", "&".repeat(URL_BYTES_MAX))].iter().map(String::as_str))
+            .is_err()
+    );
 }

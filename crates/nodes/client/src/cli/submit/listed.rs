@@ -82,9 +82,9 @@ impl ListedFile {
             return vec![file(path.into(), found)];
         }
         let served = |RemoteFile { url, bytes, version }| {
-            let state = (whole_address(Path::new(&url)), bytes, &version);
+            let state = (whole_address(Path::new(url.expose())), bytes, &version);
             let version = version.is_known().then(|| Hash::of_value("assay file version", &state));
-            file(url.into(), Found::AtHand { bytes, version })
+            file(url.expose().into(), Found::AtHand { bytes, version })
         };
         match measure(session, path).await {
             Ok(found) => found.into_iter().map(served).collect(),

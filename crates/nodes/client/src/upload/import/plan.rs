@@ -69,7 +69,7 @@ fn every_file_is_in_one_group_and_only_a_lone_one_is_divided() {
     let sizes = [Some(0), None, Some(5), Some(1 << 44), Some(1 << 20)];
     let sizes = sizes.into_iter().chain(std::iter::repeat_n(Some(1000), 100_000));
     let files: Vec<_> =
-        sizes.map(|bytes| RemoteFile { url: String::new(), bytes, version: Default::default() }).collect();
+        sizes.map(|bytes| RemoteFile { url: "".into(), bytes, version: Default::default() }).collect();
     let plan = Plan::new(&files);
     let mut groups = plan.groups();
     assert_eq!(groups[0], 3..4);

@@ -358,7 +358,7 @@ mod tests {
         let origins = ImportOrigins { buckets: BTreeMap::new(), archives };
         for (name, cause) in [("file", assay_api::Cause::NotFound), ("down", assay_api::Cause::Unavailable)] {
             let source =
-                origins.source(RemoteFile { url: format!("{base}{name}"), ..listed.clone() }).unwrap();
+                origins.source(RemoteFile { url: format!("{base}{name}").into(), ..listed.clone() }).unwrap();
             let failure = SourceFailure::Passing("the reply was cut short".into());
             assert_eq!(source_problem(&source, &failure).await.cause, cause);
         }

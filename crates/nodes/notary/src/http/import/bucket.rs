@@ -36,7 +36,7 @@ pub async fn find(bucket: &dyn ObjectStore, name: &str, key: &str) -> Result<Vec
     let lookups = stream::iter(listed).map(|object| confirmed(bucket, url_of(&object), object));
     let objects: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     let describe = |object: &ObjectMeta| RemoteFile {
-        url: url_of(object),
+        url: url_of(object).into(),
         bytes: Some(object.size),
         version: version_of(object),
     };

@@ -25,7 +25,7 @@ use std::{
 };
 
 use assay_api::signed_url::is_signed_by_a_store;
-use assay_program::{ChecksumHasher, InputFile, StatedChecksum, shown_name};
+use assay_program::{ChecksumHasher, InputFile, StatedChecksum};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::{
@@ -146,8 +146,8 @@ impl Downloads {
         };
         let listed = &self.sources[file].listed;
         match listed.bytes {
-            Some(bytes) => InputFile::seekable(shown_name(&listed.url), bytes, open),
-            None => InputFile::new(shown_name(&listed.url), move || open(0..u64::MAX)),
+            Some(bytes) => InputFile::seekable(listed.url.to_string(), bytes, open),
+            None => InputFile::new(listed.url.to_string(), move || open(0..u64::MAX)),
         }
     }
 
@@ -284,7 +284,7 @@ impl Download {
     /// A server that limits downloads may still answer a question.
     async fn is_unchanged_despite(&self, failure: SourceFailure) -> Result<bool, SourceFailure> {
         match failure {
-            SourceFailure::Denied(_) if is_signed_by_a_store(&self.source().listed.url) => Ok(true),
+            SourceFailure::Denied(_) if is_signed_by_a_store(self.source().listed.url.expose()) => Ok(true),
             SourceFailure::Changed | SourceFailure::Denied(_) => Err(failure),
             _ => Ok(self.source().is_still_listed().await),
         }
@@ -308,7 +308,8 @@ impl Download {
             _ => {}
         }
         let allowed = PATIENCE_MIN.max(self.last_gain - *began);
-        let waiting = self.patience.wait_after(failure, allowed, &sources[self.file].listed.url, updates);
+        let waiting =
+            self.patience.wait_after(failure, allowed, sources[self.file].listed.url.expose(), updates);
         self.stop.run_until_cancelled(waiting).await.ok_or_else(stopped)?
     }
 }

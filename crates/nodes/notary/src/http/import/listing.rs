@@ -44,10 +44,12 @@ pub async fn list(
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
-    let list = Submission::file_list(files.iter().map(|file| shown_name(&file.url)))?;
+    let list = Submission::file_list(files.iter().map(|file| file.url.to_string()))?;
     Submission::check_file_list(list)?;
-    let versions: Vec<_> =
-        files.iter().map(|file| (without_signature(&file.url), file.bytes, version_text(file))).collect();
+    let versions: Vec<_> = files
+        .iter()
+        .map(|file| (without_signature(file.url.expose()), file.bytes, version_text(file)))
+        .collect();
     Ok(Measured {
         bytes: files.iter().filter_map(|file| file.bytes).fold(0, u64::saturating_add),
         version: Hash::of_value("assay import", &versions),
@@ -92,7 +94,7 @@ async fn find(
 /// It goes into the fingerprints that the ledger keeps with idempotency keys, so it must not change.
 fn version_text(file: &RemoteFile) -> String {
     let FileVersion { tag, modified } = &file.version;
-    let fields = if file.url.starts_with(BUCKET_SCHEME) { 1 } else { 2 };
+    let fields = if file.url.expose().starts_with(BUCKET_SCHEME) { 1 } else { 2 };
     tag.iter().chain(modified).take(fields).map(String::as_str).collect()
 }
 
@@ -106,6 +108,6 @@ fn repeated(files: &[RemoteFile]) -> Option<String> {
         _ => url.into(),
     };
     let mut seen = BTreeSet::new();
-    let repeated = files.iter().find(|file| file.bytes != Some(0) && !seen.insert(place(&file.url)));
-    repeated.map(|file| shown_name(&file.url))
+    let repeated = files.iter().find(|file| file.bytes != Some(0) && !seen.insert(place(file.url.expose())));
+    repeated.map(|file| file.url.to_string())
 }

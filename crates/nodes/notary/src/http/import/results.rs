@@ -103,7 +103,7 @@ impl Results {
 impl StoredFile {
     pub fn listed(&self) -> RemoteFile {
         RemoteFile {
-            url: format!("{RESULT_SCHEME}{}/{}", self.job, self.file.path),
+            url: format!("{RESULT_SCHEME}{}/{}", self.job, self.file.path).into(),
             bytes: Some(self.file.piece.bytes),
             version: FileVersion { tag: Some(self.file.piece.hash.to_string()), modified: None },
         }

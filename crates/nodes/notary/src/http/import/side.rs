@@ -15,7 +15,7 @@ use assay_api::{
 };
 use assay_commitment::{Piece, PieceReader};
 use assay_dataflow::JobId;
-use assay_program::{CutError, InputFile, PartialSha256, Sha256, shown_name, text::InputContents};
+use assay_program::{CutError, InputFile, PartialSha256, Sha256, text::InputContents};
 use axum::{body::Body, extract::State, response::Response};
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -57,7 +57,7 @@ async fn read(
 ) -> Result<Response, Problem> {
     let lane = api.imports.lanes.take(submitter.clone(), upload).await;
     let SideImport { url, inflate, capabilities } = read_request(body).await?;
-    check_urls([&url].into_iter())?;
+    check_urls([&*url].into_iter())?;
     let files = Results::allowed_by(&api, &submitter, &capabilities).await?.find(&url).await?;
     let runtime = Handle::current();
     Ok(respond(|_| async move {
@@ -126,7 +126,7 @@ async fn save(notary: &Notary, job: JobId, piece: Piece) -> Result<(), Error> {
 
 /// A file whose bytes are added to `sha256` as they are read.
 fn hashed_input(stored: StoredFile, sha256: Arc<Mutex<PartialSha256>>, runtime: Handle) -> InputFile {
-    InputFile::new(shown_name(&stored.listed().url), move || {
+    InputFile::new(stored.listed().url.to_string(), move || {
         Ok(Box::new(Hashed { file: runtime.block_on(stored.piece())?.reader(), sha256: sha256.clone() }))
     })
 }

@@ -109,9 +109,9 @@ impl ImportOrigins {
 
     /// Refuses a file that the operator does not allow. It sends no request.
     pub(super) fn source(&self, listed: RemoteFile) -> Result<Source, String> {
-        let place = match listed.url.strip_prefix(BUCKET_SCHEME) {
+        let place = match listed.url.expose().strip_prefix(BUCKET_SCHEME) {
             None if listed.bytes == Some(0) => return Err(SourceFailure::Empty.to_string()),
-            None => Place::Archive(self.archives.file(&listed.url)?),
+            None => Place::Archive(self.archives.file(listed.url.expose())?),
             Some(path) => {
                 let (bucket, _, key) = self.bucket(path)?;
                 let key = Path::parse(key).map_err(|why| why.to_string())?;

@@ -70,21 +70,22 @@ impl Task {
         task: ImportTask,
     ) -> Result<Self, Problem> {
         let cutting = cutting(&task)?;
-        check_urls(task.files.iter().map(|file| &file.url))?;
+        check_urls(task.files.iter().map(|file| file.url.expose()))?;
         let upload = api.notary.open_upload(job).await?;
         let ImportTask { files, work, part_bytes, growth, capabilities, stated } = task;
         let results = Results::allowed_by(&api, submitter, &capabilities).await?;
         let unsigned: Vec<_> =
-            files.iter().map(|it| (without_signature(&it.url), it.bytes, &it.version)).collect();
+            files.iter().map(|it| (without_signature(it.url.expose()), it.bytes, &it.version)).collect();
         // Another release may cut the same files otherwise, and its shares would not fit together with ours.
         let identity = (env!("CARGO_PKG_VERSION"), job, &upload.draft, unsigned, work, part_bytes, growth);
         let name = Hash::of_value("assay import task", &(identity, &stated));
         let mut sources = Vec::new();
         for file in files {
             consume_budget().await;
-            let name = shown_name(&file.url);
-            if file.url.starts_with(RESULT_SCHEME) {
-                let stored = results.find(&file.url).await?.pop().filter(|stored| stored.listed() == file);
+            let name = file.url.to_string();
+            if file.url.expose().starts_with(RESULT_SCHEME) {
+                let stored =
+                    results.find(file.url.expose()).await?.pop().filter(|stored| stored.listed() == file);
                 sources.push(Source::of_result(
                     stored.ok_or_else(|| invalid(format!("{name} is not as it was listed")))?,
                 ));
@@ -301,7 +302,7 @@ fn done(record: TaskRecord, sources: &[Source]) -> Imported {
                 |url| InputSummary { name: shown_name(url), bytes: 0, records: 0, ..Default::default() };
             let files = sources.iter().enumerate();
             let files = files
-                .map(|(at, file)| read.remove(&at).unwrap_or_else(|| unread(&file.listed.url)))
+                .map(|(at, file)| read.remove(&at).unwrap_or_else(|| unread(file.listed.url.expose())))
                 .collect();
             let observed = (0..sources.len()).map(|at| observed.remove(&at).unwrap_or_default()).collect();
             Imported::Done { parts: parts.iter().map(|part| part.hash).collect(), files, observed }
@@ -312,7 +313,7 @@ fn done(record: TaskRecord, sources: &[Source]) -> Imported {
 
 /// Tells the client what to do about a download that failed. See [`Imported::Failed`].
 pub async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
-    let url = &source.listed.url;
+    let url = source.listed.url.expose();
     let cause = match failure {
         SourceFailure::Denied(_)
         | SourceFailure::Changed
