@@ -232,7 +232,9 @@ impl<E: Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + S
     fn try_read(&self, slice: &FileSlice) -> Result<(), CutError> {
         let is_pipe = self.slices.files[slice.file].bytes().is_none();
         let mut parts = PartWriter::of_slice(slice.number, self.cutting, is_pipe, self.emit);
-        if let Some(contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
+        if let Some(mut contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
+            contents.begun_sample =
+                self.summaries.lock().unwrap()[slice.file].samples.first().map(ReadSample::for_next_slice);
             let read = contents.read_each(|contents| (self.encode)(contents, &mut parts))?;
             let summaries = &mut *self.summaries.lock().unwrap();
             let room = ReadSample::JUDGED_BYTES_MAX / summaries.len();

@@ -60,6 +60,10 @@ fn name(header: &[u8]) -> &[u8] {
 }
 
 impl Fingerprinter {
+    pub(crate) fn adding_to(sample: Option<ReadSample>) -> Self {
+        Self { sampler: sample.map(Sampler::adding_to), ..Self::default() }
+    }
+
     /// Adds a whole read, each of whose lines ends in LF alone. Its first line has `header_bytes`, and in FASTQ, its third line
     /// has the range `separator`.
     #[inline(always)]

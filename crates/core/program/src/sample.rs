@@ -67,6 +67,11 @@ impl ReadSample {
         }
     }
 
+    /// An empty one for another slice of the same file, which spends no time on the reads that this one would drop.
+    pub(crate) fn for_next_slice(&self) -> Self {
+        Self { by_name: self.by_name.emptied(), by_qualities: self.by_qualities.emptied(), ..*self }
+    }
+
     /// Adds that of another slice of the same file.
     pub(crate) fn add(&mut self, other: &Self) {
         self.by_name.add(&other.by_name, BY_NAME_MAX);

@@ -72,11 +72,12 @@ pub enum StopReading {
 
 /// Feeds every record of a file to `records`. With `only`, a file in the other format is refused.
 pub fn read_records(
-    contents: InputContents,
+    mut contents: InputContents,
     only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
-    let (blanks, fingerprint) = Default::default();
+    let (blanks, fingerprint) =
+        (HeldBlanks::default(), Fingerprinter::adding_to(contents.begun_sample.take()));
     let mut parser = Parser { contents, line: 1, is_line_ended: true, blanks, fingerprint, records };
     let (count, observed) = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);

@@ -55,6 +55,10 @@ impl Default for Lowest {
 }
 
 impl Lowest {
+    pub fn emptied(&self) -> Self {
+        Self { keys: Vec::new(), ..*self }
+    }
+
     #[inline(always)]
     pub fn wants(&self, hash: u64) -> bool {
         hash >> CHOICE_SHIFT < self.limit
@@ -63,7 +67,7 @@ impl Lowest {
     /// Takes a key that it [wants](Self::wants), and of which it will keep `most`.
     pub fn push(&mut self, key: Key, most: usize) {
         self.keys.push(key);
-        if self.keys.len() > most + most / 4 {
+        if self.keys.len() > most + most / 2 {
             self.keep(most);
         }
     }
@@ -76,7 +80,7 @@ impl Lowest {
 
     /// Reads of one choice stay or go together. So a file whose reads all have one name soon wants no more.
     pub fn keep(&mut self, most: usize) {
-        self.keys.sort();
+        self.keys.sort_by_key(|key| key.number());
         self.limit = self.keys.get(most).map_or(self.limit, |key| key.choice().min(self.limit));
         self.keys.truncate(self.keys.partition_point(|key| key.choice() < self.limit));
     }

@@ -23,6 +23,10 @@ pub struct Sampler {
 }
 
 impl Sampler {
+    pub fn adding_to(sample: ReadSample) -> Self {
+        Self { sample, ..Self::default() }
+    }
+
     /// `name` has its `>` or `@`. FASTA has no `qualities`.
     #[inline(always)]
     pub fn add_read(&mut self, name: &[u8], bases: &[u8], qualities: &[u8]) {
@@ -80,36 +84,42 @@ fn varies(qualities: &[u8]) -> bool {
 
 /// The least hash of a k-mer on the strand that was read. One of fewer than three letters, such as a tail of G, does not count.
 fn least_kmer(bases: &[u8]) -> Option<u64> {
-    let (mut least, mut packed, mut run) = (None, 0u64, 0);
-    for (at, &base) in bases.iter().enumerate().take(SEARCHED_BASES) {
-        let code = |base: u8| base >> 1 & 3;
-        run = if matches!(base.to_ascii_uppercase(), b'A' | b'C' | b'G' | b'T') { run + 1 } else { 0 };
-        packed = (packed << 2 | u64::from(code(base))) & ((1 << (2 * MARK_BASES)) - 1);
-        let hash = XxHash3_64::oneshot(&packed.to_le_bytes());
-        if run >= MARK_BASES && least.is_none_or(|least| hash < least) {
-            let letters =
-                bases[at + 1 - MARK_BASES..=at].iter().fold(0u8, |all, &base| all | 1 << code(base));
-            least = Some(hash).filter(|_| letters.count_ones() >= 3).or(least);
+    const KMER_BITS: u64 = (1 << (2 * MARK_BASES)) - 1;
+    /// The lower bit of each base.
+    const LOWER: u64 = KMER_BITS / 3;
+    let (mut least, mut packed, mut run) = (u64::MAX, 0u64, 0);
+    for &base in &bases[..bases.len().min(SEARCHED_BASES)] {
+        let code = base >> 1 & 3;
+        run = (run + 1) * usize::from(base & !b' ' == b"ACTG"[usize::from(code)]);
+        packed = (packed << 2 | u64::from(code)) & KMER_BITS;
+        let hash = packed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if hash < least && run >= MARK_BASES {
+            let has = |code: &u64| {
+                let differences = packed ^ (LOWER * code);
+                (differences | differences >> 1) & LOWER != LOWER
+            };
+            least = if (0..4).filter(has).count() >= 3 { hash } else { least };
         }
     }
-    least
+    Some(least).filter(|&least| least != u64::MAX)
 }
 
 /// Whether the name has the id of a run, so that no other read in the world has it, but for its mate.
 fn is_unique(name: &[u8]) -> bool {
-    let parts = |separator: u8| Vec::from_iter(name.split(|&letter| letter == separator));
-    let is_number = |text: &&[u8]| !text.is_empty() && text.iter().all(u8::is_ascii_digit);
-    // INSTRUMENT:RUN:FLOWCELL:LANE:TILE:X:Y
-    let is_illumina =
-        || parts(b':').get(3..6).is_some_and(|place| place.iter().all(is_number)) && parts(b':').len() >= 7;
-    // SRR123.45
-    let is_archived = || {
-        matches!(name, [b'S' | b'E' | b'D', b'R', b'R', ..])
-            && matches!(parts(b'.')[..], [run, read, ..] if is_number(&&run[3..]) && is_number(&read))
-    };
-    // A UUID
-    let is_nanopore = || parts(b'-').iter().map(|part| part.len()).eq([8, 4, 4, 4, 12]);
-    // mINSTRUMENT_DATE_TIME/WELL/KIND
-    let is_pacbio = || matches!(parts(b'/')[..], [[b'm', b'0'..=b'9', ..], well, _, ..] if is_number(&well));
-    is_illumina() || is_archived() || is_nanopore() || is_pacbio()
+    let parts = |separator: u8| name.split(move |&letter| letter == separator);
+    let is_number = |text: &[u8]| !text.is_empty() && text.iter().all(u8::is_ascii_digit);
+    match name {
+        // SRR123.45
+        [b'S' | b'E' | b'D', b'R', b'R', ..] => {
+            parts(b'.').zip([3, 0]).filter(|&(part, letters)| is_number(&part[letters..])).count() == 2
+        }
+        // PacBio's mINSTRUMENT_DATE_TIME/WELL/KIND
+        [b'm', b'0'..=b'9', ..] => parts(b'/').nth(1).is_some_and(is_number),
+        // Illumina's INSTRUMENT:RUN:FLOWCELL:LANE:TILE:X:Y, or Nanopore's UUID
+        _ => {
+            let mut place = parts(b':').skip(3);
+            place.by_ref().take(3).all(is_number) && place.next().is_some()
+                || parts(b'-').map(<[u8]>::len).eq([8, 4, 4, 4, 12])
+        }
+    }
 }

@@ -30,6 +30,8 @@ pub struct InputContents<'a> {
     pub(super) text: Text,
     /// Whether the text stops short of the file's end.
     pub(super) is_cut_off: bool,
+    /// See [`ReadSample::for_next_slice`](crate::ReadSample::for_next_slice).
+    pub(crate) begun_sample: Option<crate::ReadSample>,
     /// Set when another file has failed, and this one is no longer wanted.
     stop: Option<&'a AtomicBool>,
     raw: Arc<RawTotals>,
@@ -172,6 +174,7 @@ impl<'a> InputContents<'a> {
             file,
             text,
             is_cut_off: false,
+            begun_sample: None,
             stop: None,
             raw,
             is_whole: true,
