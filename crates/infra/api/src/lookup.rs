@@ -48,10 +48,18 @@ pub struct SequenceFound {
     pub name: String,
     /// How many k-mers it has that are all A, C, G and T.
     pub kmers: u64,
-    /// How many of them are solid.
-    pub solid: u64,
+    /// How many of them are solid. A sequence with no k-mer has neither this nor a median, since 0 would say that it is absent.
+    pub solid: Option<u64>,
     /// The median of their counts, with 0 for each that is not solid.
-    pub median_count: u64,
+    pub median_count: Option<u64>,
+}
+
+impl SequenceFound {
+    /// Leaves out the figures if there are no `kmers`.
+    pub fn new(name: String, kmers: u64, solid: u64, median_count: u64) -> Self {
+        let [solid, median_count] = [solid, median_count].map(|it| (kmers > 0).then_some(it));
+        Self { name, kmers, solid, median_count }
+    }
 }
 
 /// Asks for proofs of the same buckets in several published results, such as a study's samples.

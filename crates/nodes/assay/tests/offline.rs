@@ -108,6 +108,50 @@ fn a_matrix_of_folders_names_its_columns_on_request_and_leaves_out_rare_kmers() 
     );
     assert_eq!(std::fs::read_to_string(shell.path().join("rows.txt")).unwrap(), "AAAAAAAAAAA\n");
     assert_eq!(shell.run("result export kmers --min-samples 2 a").0, 2);
+
+    assert_eq!(shell.run("reference --k 13 --min-count 1 --out longer a.fa").0, 0);
+    for refused in ["rows.txt a longer", "a/summary.json a b", "b/graph/rows a b"] {
+        assert_eq!(shell.run(&format!("result export matrix --format mtx --row-names {refused}")).0, 1);
+    }
+    assert_eq!(fs::read_to_string(shell.path().join("rows.txt")).unwrap(), "AAAAAAAAAAA\n");
+    assert_eq!(shell.run("result verify --unsigned a").0, 0);
+}
+
+#[test]
+fn an_export_fails_if_the_reader_of_its_row_names_has_left() {
+    let shell = Shell::new();
+    // Their names fill a pipe many times.
+    for line in ["lab reads --bases 1M --out many.fq", "reference --min-count 1 --out many many.fq"] {
+        assert_eq!(shell.run(line).0, 0);
+    }
+    let export = r#""$0" result export matrix --format mtx --row-names >(head -c 1 > /dev/null) many"#;
+    let mut bash = Command::new("bash");
+    let ended =
+        bash.args(["-c", export, env!("CARGO_BIN_EXE_assay")]).current_dir(shell.path()).output().unwrap();
+    assert!(
+        !ended.status.success() && String::from_utf8_lossy(&ended.stderr).contains("cannot write /dev/fd/"),
+        "{ended:?}"
+    );
+}
+
+#[test]
+fn no_sum_takes_a_result_that_lacks_rare_kmers_or_says_more_than_its_reader_knows() {
+    let shell = Shell::new();
+    shell.write("june.fa", ">three\nCGTACGTTGCATT\n");
+    for line in [
+        "reference --k 11 --out solid reads.fa",
+        "reference --k 11 --min-count 1 --out june june.fa",
+        "reference --k 11 --min-count 1 --trim-tails --out trimmed june.fa",
+        "result merge --rule intersect --out both solid june",
+        "result merge --out again trimmed",
+    ] {
+        assert_eq!(shell.run(line).0, 0, "{line}");
+    }
+    assert!(shell.complaints(&["result merge --out sum both"]).contains("had dropped its rare k-mers"));
+    let origin = fs::read_to_string(shell.path().join("again/origin.json")).unwrap();
+    assert!(!origin.contains(r#""min_qualities""#), "release 0.8.0 would take it for untrimmed: {origin}");
+    shell.write("again/origin.json", &origin.replace(r#""format": 1"#, r#""format": 2"#));
+    assert!(shell.complaints(&["result merge --out sum again"]).contains("upgrade assay"));
 }
 
 #[test]

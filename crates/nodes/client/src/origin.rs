@@ -24,10 +24,15 @@ use crate::{
 };
 
 const ORIGIN_FILE: &str = "origin.json";
+/// It rises with each field that a reader must not skip.
+const FORMAT: u32 = 1;
 
 /// The contents of the file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Origin {
+    /// Releases before 0.10.0 wrote none.
+    #[serde(default)]
+    format: u32,
     pub root: Hash,
     #[serde(flatten)]
     pub ancestry: Ancestry,
@@ -41,6 +46,7 @@ pub(crate) struct Ancestry {
     pub rule: Option<MergeRule>,
     pub parents: Vec<Parent>,
     /// Each `--min-quality` with which some of its counts were made.
+    #[serde(alias = "min_qualities_after_trimming")]
     pub min_qualities: BTreeSet<u64>,
     /// Each way in which the reads of those counts were trimmed.
     #[serde(default = "untrimmed", skip_serializing_if = "is_untrimmed")]
@@ -55,6 +61,9 @@ pub(crate) struct Ancestry {
     /// Whether it also has counts of a result that named no files.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unnamed_inputs: bool,
+    /// Whether a result that went into its intersection had dropped rare k-mers, though its own `min_count` may be 1.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks_rare_kmers: bool,
 }
 
 fn untrimmed() -> BTreeSet<Trimming> {
@@ -88,6 +97,7 @@ pub(crate) struct MergeInput {
     ancestry: Ancestry,
     /// All results without k-mers have one root, so that is no sign of the same reads.
     is_empty: bool,
+    min_count: u64,
 }
 
 impl Origin {
@@ -97,7 +107,11 @@ impl Origin {
         if !path.exists() || dir.join(RECEIPT_FILE).exists() {
             return Ok(None);
         }
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        let read = || {
+            let origin: Self = serde_json::from_slice(&fs::read(&path)?)?;
+            ensure!(origin.format <= FORMAT, "a later release wrote it; upgrade assay");
+            Ok(origin)
+        };
         read().map(Some).with_context(|| format!("cannot read {}", path.display()))
     }
 
@@ -110,7 +124,12 @@ impl Origin {
             let path = entry.path().strip_prefix(dir)?.to_string_lossy().replace('\\', "/");
             anyhow::Ok(ResultFile { path, piece: name_of(entry.path())? })
         })?;
-        let text = serde_json::to_string_pretty(&Self { root, ancestry, files })? + "\n";
+        let is_trimmed = !is_untrimmed(&ancestry.trimmings);
+        let mut text = serde_json::to_string_pretty(&Self { format: FORMAT, root, ancestry, files })? + "\n";
+        if is_trimmed {
+            // Release 0.8.0 would skip the trimming, and add these counts to untrimmed ones. It refuses a file that lacks this field.
+            text = text.replacen("\n  \"min_qualities\":", "\n  \"min_qualities_after_trimming\":", 1);
+        }
         Ok(fs::write(dir.join(ORIGIN_FILE), text)?)
     }
 }
@@ -126,6 +145,7 @@ impl Ancestry {
             summed: BTreeSet::new(),
             inputs: Vec::new(),
             has_unnamed_inputs: false,
+            lacks_rare_kmers: false,
         }
     }
 
@@ -147,6 +167,12 @@ impl Ancestry {
         for (at, input) in inputs.iter().enumerate().filter(|_| !allow_repeats) {
             inputs[..at].iter().try_for_each(|earlier| earlier.check_is_not(input))?;
         }
+        if let Some(input) = inputs.iter().find(|it| rule == MergeRule::Sum && it.ancestry.lacks_rare_kmers) {
+            bail!(
+                "{} was made from a result that had dropped its rare k-mers, so a sum would lack those. Count each with --min-count 1",
+                input.parent.name
+            );
+        }
         if rule == MergeRule::Sum && !allow_repeats {
             check_reads_are_distinct(&inputs)?;
         }
@@ -161,6 +187,9 @@ impl Ancestry {
             summed,
             inputs: counted.iter().flat_map(MergeInput::files).cloned().collect(),
             has_unnamed_inputs: counted.iter().any(MergeInput::has_unnamed_files),
+            lacks_rare_kmers: counted
+                .iter()
+                .any(|input| input.ancestry.lacks_rare_kmers || input.min_count > 1),
             parents: inputs.into_iter().map(|input| input.parent).collect(),
         })
     }
@@ -217,9 +246,14 @@ impl MergeInput {
     /// For a folder whose files have been checked against its receipt or its origin, if it has either.
     pub fn read(dir: &Path, pinned: Option<NodeId>, machine: &Machine) -> anyhow::Result<Self> {
         let is_empty = fs::metadata(dir.join("spectrum.histo"))?.len() == 0;
+        let min_count = Params::from_json(&fs::read_to_string(dir.join("summary.json"))?)?.min_count;
         let name = dir.display().to_string();
-        let input =
-            |root, receipt, ancestry| Self { parent: Parent { name, root, receipt }, ancestry, is_empty };
+        let input = |root, receipt, ancestry| Self {
+            parent: Parent { name, root, receipt },
+            ancestry,
+            is_empty,
+            min_count,
+        };
         if let Some(origin) = Origin::read(dir)? {
             return Ok(input(origin.root, None, origin.ancestry));
         }

@@ -678,8 +678,8 @@ fn a_key_that_is_no_path_is_refused_by_its_name_and_only_if_it_is_asked_for() {
 fn urls_that_differ_in_their_queries_are_one_file_only_if_their_bytes_are_equal() {
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     site.set(|request, reply| {
-        if request.query == "mate=2" && reply.body.len() > 1 {
-            reply.body[1] = b'!';
+        if request.query == "mate=2" {
+            reply.body.iter_mut().filter(|base| **base == b'A').for_each(|base| *base = b'T');
         }
     });
     let url = |query| format!("{}?{query}", site.urls()[1]);

@@ -130,6 +130,8 @@ fn a_pasted_sequence_keeps_its_kmers_however_it_is_laid_out() {
     for text in [as_in_genbank, groups.join("\n\t"), groups.join("\u{a0}")] {
         assert_eq!(search(&text), search(&study.gene));
     }
+    let primer = search(&format!(">primer\n{}", &study.gene[..20]));
+    assert_eq!(primer, r#"[{"name":"primer","kmers":0,"solid":null,"median_count":null}]"#);
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! `assay result export`.
 
+mod row_names;
+
 use std::{
     fs,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use assay_tidewater::{Export as Text, Machine, Matrix, Params};
 
+use self::row_names::RowNames;
 use super::{
     UsageError,
     connect::GridKeyArgs,
@@ -130,7 +133,7 @@ impl Export {
             }
             return Ok(Box::new(io::sink()));
         };
-        Ok(Box::new(fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?))
+        Ok(Box::new(RowNames::beside(&self.dirs, path)?))
     }
 
     fn check_results(&self) -> anyhow::Result<Columns> {

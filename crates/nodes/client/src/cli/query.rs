@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use assay_api::StudyManifest;
+use assay_api::{StudyManifest, lookup::SequenceFound};
 use assay_commitment::NodeId;
 use assay_tidewater::{Coverage, CoverageTable, LocalGraph, Lookup, Params, Search};
 use indicatif::ProgressBar;
@@ -74,15 +74,6 @@ struct InSample<'a, T> {
 struct KmerCount<'a> {
     kmer: &'a str,
     count: u64,
-}
-
-/// A sequence with no k-mer has no figures, since 0 would say that it is absent.
-#[derive(Serialize)]
-struct SequenceRow {
-    name: String,
-    kmers: u64,
-    solid: Option<u64>,
-    median_count: Option<u64>,
 }
 
 impl Query {
@@ -213,11 +204,10 @@ impl Query {
             eprintln!("warning: {why}");
         }
         let row = |Coverage { name, kmers, solid, median_count }| {
-            let [solid, median_count] = [solid, median_count].map(|it| (kmers > 0).then_some(it));
-            SequenceRow { name, kmers, solid, median_count }
+            SequenceFound::new(name, kmers, solid, median_count)
         };
         let (header, rows) = ("name\tkmers\tsolid\tmedian_count", |result| table.of(result).map(row));
-        self.print(samples, header, rows, |out, SequenceRow { name, kmers, solid, median_count }| {
+        self.print(samples, header, rows, |out, SequenceFound { name, kmers, solid, median_count }| {
             let name = quoted_for_tsv(&as_cell(&name));
             match solid.zip(median_count) {
                 Some((solid, median_count)) => writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}"),

@@ -83,7 +83,7 @@ pub async fn search(
     let root = root.unwrap_or(index.graph.root());
     let found = api.notary.compute(job, move || find(&notary, &index, root, &text)).await?;
     let describe =
-        |Coverage { name, kmers, solid, median_count }| SequenceFound { name, kmers, solid, median_count };
+        |Coverage { name, kmers, solid, median_count }| SequenceFound::new(name, kmers, solid, median_count);
     Ok(Json(found.into_iter().map(describe).collect()))
 }
 

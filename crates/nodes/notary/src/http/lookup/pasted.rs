@@ -30,10 +30,22 @@ fn with_headers(text: &str, k: usize) -> Result<String, String> {
     };
     let kmers = words(text).filter(|word| word.len() == k).count();
     let is_mostly_kmers = kmers > 1 && 2 * kmers >= words(text).count();
-    if !is_mostly_kmers && !text.contains([',', ';', '\t']) && words(text).all(is_bases) {
+    if !is_mostly_kmers
+        && !is_list_of_probes(text, k)
+        && !text.contains([',', ';', '\t'])
+        && words(text).all(is_bases)
+    {
         return Ok(format!(">sequence\n{text}"));
     }
     text.lines().filter(|line| !line.is_empty()).map(|line| records_of(line, k)).collect()
+}
+
+/// Whether each line could be a sequence, and their lengths differ as those of a wrapped one do not.
+fn is_list_of_probes(text: &str, k: usize) -> bool {
+    let lines = Vec::from_iter(text.lines().filter(|line| !line.is_empty()));
+    let width = lines.iter().map(|line| line.len()).max().unwrap_or(0);
+    let inner = lines.get(1..lines.len().saturating_sub(1)).unwrap_or_default();
+    lines.iter().all(|line| line.len() >= k && is_bases(line)) && inner.iter().any(|line| line.len() < width)
 }
 
 /// A record for each sequence in one line of a list. It is named after the line's first field, or else after itself.
@@ -88,6 +100,8 @@ fn labels_name_their_sequences_and_never_join_them() {
         ("geneA X\ngeneB Y", ">geneA\nX\n>geneB\nY\n"),
         ("name,kmer\n\"1\",XA\n\n2,YA", ">1\nXA\n>2\nYA\n"),
         ("a X\ncat Y", ">a\nX\n>cat\nY\n"),
+        ("XAA\nYA\nXCC", ">XAA\nXAA\n>YA\nYA\n>XCC\nXCC\n"),
+        ("XA\nYAA\nXC", ">sequence\nXA\nYAA\nXC\n"),
         ("gyrA X", ">gyrA\nX\n"),
         ("X\t7\nY", ">X\nX\n>Y\nY\n"),
         ("ORIGIN\n1 XA YA\n25 ac\n//", ">sequence\n1 XA YA\n25 ac\n//\n"),
