@@ -127,6 +127,8 @@ pub(crate) struct AddedIn9 {
     pub trusted_pipes: OrdSet<JobId>,
     /// See [`SampleRow`](crate::SampleRow).
     pub study_rows: crate::study::StudyRows,
+    /// The study for which each kept input was uploaded. Its job's key says so too, but goes with the job's result.
+    pub study_inputs: OrdMap<JobId, crate::StudyId>,
     /// See [`Ledger::version_pages`].
     pub version_pages: OrdMap<JobId, crate::VersionPages>,
     /// See [`Ledger::former_owners`].

@@ -216,6 +216,7 @@ impl Ledger {
         if job.dataset.is_none() && keeps_input {
             input.is_kept = true;
             job.dataset = Some(input.name);
+            self.note_study_of_input(&job);
         }
         self.close_input(&job, input, bytes);
         self.open_outputs(&mut job, grant);

@@ -182,6 +182,7 @@ impl Ledger {
             self.keep_only_id(job, true);
         }
         self.note_input_deleted(job);
+        self.added_in_9.study_inputs.remove(&job);
         self.forget_reader(job);
         if self.format() >= 5 && self.job(job).is_none() {
             self.edits.taken_up.remove(&job);

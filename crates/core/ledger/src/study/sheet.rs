@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Amendment, SUBMITTER_BYTES_MAX, SampleChange, SampleRecord, SampleState, Study, StudyId, StudyRefusal,
 };
-use crate::{Action, Ending, Ledger, Refusal};
+use crate::{Action, Ending, Job, Ledger, Refusal};
 
 /// What a row counts for, however empty it is.
 const ROW_BYTES: usize = 64;
@@ -272,6 +272,24 @@ impl Ledger {
         from_first
             .take_while(move |((of, key), _)| *of == owner && key.starts_with(&prefix))
             .map(|(_, &id)| id)
+    }
+
+    /// Those of them whose inputs are kept, also if their results are gone.
+    pub fn kept_for(&self, study: &Study) -> impl Iterator<Item = JobId> {
+        let is_its = move |&(&job, &id): &(&JobId, &StudyId)| {
+            id == study.id
+                && self
+                    .closed_input(job)
+                    .and_then(|it| self.kept_input(it.name).ok())
+                    .is_some_and(|it| it.owner == study.owner)
+        };
+        self.added_in_9.study_inputs.iter().filter(is_its).map(|(&job, _)| job)
+    }
+
+    pub(crate) fn note_study_of_input(&mut self, job: &Job) {
+        if let (Some(study), 9..) = (study_of_key(&job.key), self.format()) {
+            self.added_in_9.study_inputs.insert(job.id, study);
+        }
     }
 
     /// Refuses a sheet before its upload, if the records of so many samples with so many bytes of names and fields would not fit.

@@ -4,6 +4,7 @@ mod publish;
 mod show;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -15,7 +16,7 @@ use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
 
-pub(super) use self::show::{headline, warn_of_unsent};
+pub(super) use self::show::headline;
 use super::{
     TimedOut,
     connect::{GridArgs, GridKeyArgs},
@@ -179,7 +180,7 @@ async fn wait(client: &Client, text: &str, timeout: Option<Duration>, output: Pr
     };
     progress.finish_and_clear();
     output.print(&status, headline(&status.summary))?;
-    warn_of_unsent(&status.unsent);
+    show::warn_of_unsent(&status.unsent);
     ensure!(
         status.summary.version > 0,
         "no sheet of the study has ended yet. If one was stopped, submit it again"
@@ -270,6 +271,28 @@ async fn delete(client: &Client, text: &str, with_inputs: bool, output: Printer)
     refusal.map_or(Ok(()), |why| Err(anyhow!("dataset {} was not deleted: {why}", datasets[0])))
 }
 
+/// A study whose kept reads are to be counted. Unless a version is named, it lacks the samples of a sheet that has not ended.
+pub(super) async fn to_count(client: &Client, text: &str, files: bool) -> anyhow::Result<StudyStatus> {
+    let mut status = client.study_with(text, StudyQuery { to_change: false, files }).await?;
+    if !names_version(text, &status.summary.name) {
+        show::warn_of_unsent(&status.unsent);
+        let listed = BTreeSet::from_iter(status.samples.iter().map(|sample| sample.name.clone()));
+        let asked = status.unsent.keys().filter(|name| !listed.contains(*name));
+        status.samples.extend(asked.map(|name| SampleStatus {
+            name: name.clone(),
+            version: 0,
+            fields: Default::default(),
+            state: SampleState::Lacking,
+            job: None,
+            root: None,
+            reason: Some("its sheet is under way, or was stopped".into()),
+            dataset: None,
+            files: Vec::new(),
+        }));
+    }
+    Ok(status)
+}
+
 /// The reads of a sample's newest version. They outlast its result.
 pub(super) fn kept_input(sample: &SampleStatus) -> anyhow::Result<DatasetName> {
     match (sample.dataset.filter(|_| !sample.is_unfinished()), &sample.reason) {
@@ -293,8 +316,7 @@ pub(super) async fn expand(
             expanded.push(name.clone());
             continue;
         };
-        let StudyStatus { summary: study, samples, unsent, .. } = client.study(text).await?;
-        warn_of_unsent(&unsent);
+        let StudyStatus { summary: study, samples, .. } = to_count(client, text, false).await?;
         let (lacking, samples): (Vec<_>, Vec<_>) =
             samples.iter().partition(|it| it.state == SampleState::Lacking && kept_input(it).is_err());
         ensure!(!samples.is_empty(), "study {text} has no sample with reads");

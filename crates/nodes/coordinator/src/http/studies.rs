@@ -316,8 +316,11 @@ pub(super) fn status(
             files: files.into_iter().flatten().map(file).collect(),
         }
     };
-    let jobs =
-        ledger.made_for(study).filter(|&job| ledger.sample_of(job).is_none()).chain(study.jobs().rev());
+    let jobs = ledger
+        .made_for(study)
+        .chain(ledger.kept_for(study))
+        .filter(|&job| ledger.sample_of(job).is_none())
+        .chain(study.jobs().rev());
     let kept = jobs.filter_map(|job| ledger.kept_input(ledger.closed_input(job)?.name).ok());
     let mut seen = BTreeSet::new();
     let now = ledger.current_rows(study);

@@ -91,6 +91,9 @@ impl Submit {
         };
         listed.iter().try_for_each(|it| self.job_name(&it.sample).map(drop))?;
         let mut study = self.read_study(client).await?;
+        if let Some((study, sheet)) = study.as_ref().zip(sheet.as_ref()) {
+            study.check_names(sheet).with_context(|| path.display().to_string())?;
+        }
         let row = async |listed| match &study {
             Some(study) => Box::pin(self.row_in_study(session, study, listed, sheet.as_ref())).await,
             None => self.row_alone(session, listed).await,

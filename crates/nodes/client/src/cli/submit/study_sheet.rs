@@ -3,12 +3,14 @@
 //! The study is read once. Before anything is uploaded, each row asks for its sample, and its files are recorded. At the end each row
 //! settles, and the grid refuses one that would undo what has been done since (`journal/sheets-as-changes.md`).
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use assay_api::{
-    NewSample, NewStudy, SampleRow, SampleState, SampleStatus, Sheet, SheetRow, StudyId, StudyQuery,
-    StudyStatus,
+    NewSample, NewStudy, SampleRow, SampleState, SampleStatus, Sheet, SheetRow, StudyId, StudyStatus,
 };
 use assay_commitment::Hash;
 use assay_program::{InputSummary, SampleFile, UnsentFile, key_in_study, refused_name};
@@ -85,9 +87,7 @@ impl Submit {
         if self.name.is_none() {
             return Err(UsageError("give the new study a --name".into()).into());
         }
-        let StudyStatus { summary, samples, rows, unsent, .. } =
-            client.study_with(study, StudyQuery { to_change: false, files: true }).await?;
-        study::warn_of_unsent(&unsent);
+        let StudyStatus { summary, samples, rows, .. } = study::to_count(client, study, true).await?;
         let listed = |sample: SampleStatus| {
             let recorded =
                 rows.get(&sample.name).and_then(|row| row.jobs.iter().find(|it| Some(it.job) == sample.job));
@@ -216,6 +216,22 @@ impl Submit {
 }
 
 impl SheetStudy {
+    /// A lane whose sample's name is only written otherwise would become a second sample, and leave the first short of it.
+    pub fn check_names(&self, sheet: &SampleSheet) -> anyhow::Result<()> {
+        let asked = self.rows.iter().filter(|(_, row)| !row.unsent.is_empty()).map(|(name, _)| name);
+        let known = BTreeSet::from_iter(self.samples.keys().chain(asked).map(String::as_str));
+        let looks = BTreeMap::from_iter(known.iter().map(|&name| (SampleSheet::look_of(name), name)));
+        for (name, _) in sheet.samples().filter(|(name, _)| !known.contains(name)) {
+            if let Some(other) = looks.get(&SampleSheet::look_of(name)) {
+                bail!(
+                    "\"{name}\" is the study's sample \"{other}\" in other letters. If they are one sample, write it as the study \
+                     does. If they are two, give it another name"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the study if it is new, and records what each row is about to send. A row that has been overtaken sends nothing.
     pub async fn ask(&mut self, client: &Client, rows: &mut [Row]) -> anyhow::Result<()> {
         let id = match self.id {

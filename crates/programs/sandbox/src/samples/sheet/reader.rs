@@ -159,7 +159,7 @@ impl Reader<'_> {
 
     /// A lane whose name was typed in another case, or saved with its accents apart, would leave its sample short of it.
     fn check_is_new(&mut self, name: &str) -> Result<(), String> {
-        let look = String::from_iter(name.nfkc()).to_lowercase();
+        let look = SampleSheet::look_of(name);
         match self.looks.as_mut().and_then(|looks| looks.insert(look, name.into())) {
             Some(other) if self.columns.has_files() => Err(format!(
                 "\"{name}\" is an earlier row's \"{other}\" in other letters. If they are one sample, write them alike. If they \
@@ -229,5 +229,12 @@ impl Reader<'_> {
             let refusal = self.refusal(row, format!("its column \"{column}\" has {part}"));
             self.sheet.private_columns.entry(column.clone()).or_insert(refusal);
         }
+    }
+}
+
+impl SampleSheet {
+    /// What two names have in common if they differ only in case, or in how their accents are saved.
+    pub fn look_of(name: &str) -> String {
+        String::from_iter(name.nfkc()).to_lowercase()
     }
 }

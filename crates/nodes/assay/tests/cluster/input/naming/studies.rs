@@ -91,7 +91,6 @@ fn a_further_lane_makes_a_new_version_and_drops_no_read() {
     };
     let by_name =
         || serde_json::from_value::<Option<Hash>>(scene.json("job status march-ann")["root"].take()).unwrap();
-    scene.job("--name march-ann b.fq");
     scene.added("ann,a.fq,x", "");
     assert!(scene.add("ann,b.fq,x", "").0.contains("the sheet needs a.fq too"));
     assert_eq!(scene.study("march"), (1, vec![a]));

@@ -46,7 +46,10 @@ fn a_slow_sheet_brings_back_no_sample_and_no_column() {
 #[test]
 fn a_study_that_is_deleted_stays_so_and_leaves_nothing_of_a_sheet_that_was_under_way() {
     let scene = Scene::new(1);
-    for ending in ["", "kill -9 $sheet;"] {
+    let without_result =
+        "kill -9 $sheet; job=$(grep -oP 'job \\K\\w+(?= is to take)' said)
+                          assay job wait $job; assay job delete $job;";
+    for ending in ["", "kill -9 $sheet;", without_result] {
         scene.added("ann,a.fq,x", "--keep-input");
         let meanwhile = format!("{ending} assay study delete --with-inputs march");
         assert!(!scene.add_around("ann,b.fq,x", "--keep-input", &meanwhile).1);
@@ -76,8 +79,11 @@ fn the_files_of_a_sheet_that_was_killed_are_not_forgotten() {
     scene.refused("ann,b.fq,x", "--keep-input", "an earlier sheet gave it a.fq");
     scene.added("ann,a.fq,x ann,b.fq,x", "--keep-input");
     assert_eq!(scene.study("march"), (1, scene.counts(["a.fq b.fq"])));
+    scene.expect_refusal("study:march", "slow (its sheet is under way, or was stopped)");
+    scene.refused("ANN,c.fq,x", "", "in other letters");
     scene.run("assay study remove march slow");
     assert_eq!(scene.json("study status march")["unsent"], serde_json::json!({}));
+    assert_eq!(scene.job("--min-count 1 study:march").root, scene.study("march").1[0]);
 }
 
 #[test]
