@@ -25,7 +25,7 @@ const JOB_TO_CHANGE: &str = "A job's id, at least 8 digits of its id, or the nam
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Upload a job's input, and print the job's id once the grid has acknowledged it
-    Submit(Submit),
+    Submit(Box<Submit>),
     #[command(flatten)]
     Sources(super::sources::Command),
     /// Show a job's progress, and an estimate of the time left

@@ -105,7 +105,7 @@ async fn carry_out(
     }
     let ledger = auth::read(shared).await?;
     let study = ledger.study(id).ok_or_else(|| no_study(&id.to_string()))?;
-    Ok(Json(SheetOutcome { study: super::lost::summary(&shared, &ledger, study, study.version), refused }))
+    Ok(Json(SheetOutcome { study: super::lost::summary(shared, &ledger, study, study.version), refused }))
 }
 
 fn read_of(row: &SheetRow) -> RowRead {

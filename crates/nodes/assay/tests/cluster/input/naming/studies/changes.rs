@@ -46,8 +46,7 @@ fn a_slow_sheet_brings_back_no_sample_and_no_column() {
 #[test]
 fn a_study_that_is_deleted_stays_so_and_leaves_nothing_of_a_sheet_that_was_under_way() {
     let scene = Scene::new(1);
-    let without_result =
-        "kill -9 $sheet; job=$(grep -oP 'job \\K\\w+(?= is to take)' said)
+    let without_result = "kill -9 $sheet; job=$(grep -oP 'job \\K\\w+(?= is to take)' said)
                           assay job wait $job; assay job delete $job;";
     for ending in ["", "kill -9 $sheet;", without_result] {
         scene.added("ann,a.fq,x", "--keep-input");
