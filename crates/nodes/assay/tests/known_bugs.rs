@@ -317,3 +317,18 @@ fn a_false_table_that_fills_every_disk_stops_no_job() {
 fn a_restore_revives_no_capability_of_a_token_that_it_has_forgotten() {
     play("restore-revives-revoked-pass", None);
 }
+
+#[test]
+fn no_backup_is_complete_whose_hosts_were_saved_without_their_ledgers() {
+    play("complete-backup-has-no-ledger", None);
+}
+
+#[test]
+fn a_whole_restore_cannot_begin_from_a_file_with_no_ledger() {
+    play("restore-begun-on-draining-host", None);
+}
+
+#[test]
+fn a_host_with_only_a_notary_is_installed_like_any_other_in_a_new_grid() {
+    play("notary-only-host-cannot-begin-again", None);
+}

@@ -51,3 +51,8 @@ fn say(line: &str) {
 fn nested_passes_on_small_notaries() {
     expect_failure("nested-passes-on-small-notaries", "has not ended");
 }
+
+#[test]
+fn restore_shows_anonymous_volunteer() {
+    expect_failure("restore-shows-anonymous-volunteer", "sees the hidden name");
+}

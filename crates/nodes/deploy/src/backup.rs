@@ -80,6 +80,7 @@ impl Observers {
 
 impl BackupHost {
     pub(crate) async fn run(self) -> Result<()> {
+        self.settings.check_no_ledger_is_left_out()?;
         let HostSettings { coordinator, notary } = self.settings.read()?;
         let client = notary.as_ref().map(client_for).transpose()?;
         let asker = notary.as_ref().zip(client.clone()).map(|(notary, client)| {

@@ -22,6 +22,18 @@ pub(crate) struct HostSettings {
 }
 
 impl SettingsFiles {
+    /// Only a notary tells the grid that its host is saved, so a backup would pass for complete with no ledger in it.
+    pub fn check_no_ledger_is_left_out(&self) -> Result<()> {
+        let Some(notary) = self.notary.as_ref().filter(|_| self.coordinator.is_none()) else { return Ok(()) };
+        let beside = notary.with_file_name("coordinator.toml");
+        ensure!(
+            !is_there(&beside)?,
+            "this host has a coordinator too, and its ledger must be in the same file: add --coordinator {}",
+            beside.display()
+        );
+        Ok(())
+    }
+
     pub fn read(&self) -> Result<HostSettings> {
         let installed = |role| {
             let path = PathBuf::from(format!("/etc/assay/{role}.toml"));

@@ -43,7 +43,7 @@ for file in $drafts; do sync "$file"; done
 for file in $drafts; do mv "$file" "${file%.new}"; done
 sync /usr/local/bin/assay /etc/assay /etc/assay/checked /etc/systemd/system
 
-if [ "${1:-}" = --new-grid ]; then
+if [ "${1:-}" = --new-grid ] && [ -e coordinator.toml ]; then
     rm -f /etc/assay/formatted
     runuser -u assay -- /usr/local/bin/assay coordinator format --config /etc/assay/coordinator.toml
     touch /etc/assay/formatted

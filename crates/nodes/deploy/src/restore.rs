@@ -83,6 +83,11 @@ impl Restore {
             let saved =
                 first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
             let found = ledger.as_ref().map_or(Ok(None), |folder| SavedLedger::read(folder.draft()));
+            ensure!(
+                !(self.whole_grid && self.incarnation.is_none() && matches!(found, Ok(None))),
+                "the grid goes back to the day of the first host's ledger, and this host's file has none, as when it has only a notary \
+                 or was being retired. Begin on another host"
+            );
             let point = found.map(|found| found.map(|ledger| RestorePoint::of(ledger, &saved)));
             let incarnation = self.choose_incarnation(&folders, &saved, *point.as_ref().unwrap_or(&None))?;
             if let Some((config, folder)) = coordinator.as_ref().zip(ledger.as_ref()) {

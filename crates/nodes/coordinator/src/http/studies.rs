@@ -101,7 +101,10 @@ pub async fn open(
         ));
     }
     if let Some(bare) = name.strip_prefix(PREFIX) {
-        return Err(invalid(format!("a study's name must not begin with \"{PREFIX}\"; give --name {bare}")));
+        return Err(invalid(format!(
+            "a study's name must not begin with \"{PREFIX}\"; give --name {}",
+            assay_program::shell_word(bare)
+        )));
     }
     let (id, owner, params) = (JobId(rand::random()), submitter.name.clone(), checked_params(&params)?);
     match order(&shared, &submitter, StudyAction::Open { id, owner, name, params, at: unix_time() }).await? {

@@ -1,0 +1,7 @@
+# A host with only a notary cannot be installed in a new grid
+
+- **Found by:** an independent check of 0.9.0's tools for operators.
+- **How it showed:** `install.sh --new-grid`, which the manual advises for every host after the loss of all ledgers, failed there and left the notary stopped.
+- **Cause:** the script formatted a coordinator without looking for one.
+- **Fix:** it looks.
+- **Test:** `a_host_with_only_a_notary_is_installed_like_any_other_in_a_new_grid`.
