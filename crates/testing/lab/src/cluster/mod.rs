@@ -276,7 +276,7 @@ impl Cluster {
         latest.is_some_and(|(_, process)| process.poll().is_none())
     }
 
-    /// Waits until every coordinator and notary is ready, and every object has all its copies.
+    /// Waits until every coordinator and notary is ready, and every object that is not lost has all its copies.
     pub fn await_trusted(&mut self) -> Result<()> {
         until("the coordinators and notaries to be ready", START_TIMEOUT, || {
             self.check_running(|node| node.role != Role::Worker)?;
@@ -289,7 +289,9 @@ impl Cluster {
                     || matches!(node.state, NodeState::Leader | NodeState::Ready)
                     || node.state == NodeState::VotesOnly && node.revision < newest
             });
-            let all_copies = grid.store.is_some_and(|store| store.all_copies);
+            let all_copies = grid.store.is_some_and(|store| {
+                store.all_copies || store.lost_jobs > 0 && store.missing_objects + store.unread_disks == 0
+            });
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })
     }
