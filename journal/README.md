@@ -54,6 +54,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
+| [reads-of-unproven-bytes](reads-of-unproven-bytes.md) | Why a full disk counts against the output that was being read, and what that costs when the disk is honestly full. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [content-sums](content-sums.md), [unpacked-sizes](unpacked-sizes.md) | Checking that the parts hold what was read, and planning by what a part holds. |
@@ -143,6 +144,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
+| [seeing-the-waste](seeing-the-waste.md) | Logging what the scheduler throws away, and counting the mappers' runs against a budget. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
 | [one-sequence-of-rescues](one-sequence-of-rescues.md) | What the two guards share, which tunables were merged, and the rules that could not be removed. |
 | [standstills](standstills.md) | Noticing that a job has stopped moving, and making it move. |

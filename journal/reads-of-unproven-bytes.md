@@ -1,5 +1,10 @@
 # A full disk is evidence about the bytes that were being read
 
+- **Problem.** One liar could stop a job with an output that unpacked to more than any disk held.
+- **Decision.** A notary's failed read counts against the worker's output that it was reading, and such a read may write only 16 times its size.
+- **Result.** Both attacks end with a conviction and the right root, within a minute. Notaries whose disks are honestly full do some needless runs.
+- **Status.** Current, in [`policy/suspects`](../crates/core/scheduler/src/policy/suspects.rs).
+
 ## The problem
 
 An independent check stopped a job with one liar, in two ways: [a false table](bugs/false-table-stops-job.md) and [a false shard](bugs/false-shard-stops-job.md). Both were of a credible length, and unpacked
