@@ -72,6 +72,10 @@ pub struct DatasetContents {
     /// Whether the grid knows that no release before 0.6.0 read any of its files. Those read some files otherwise.
     #[serde(default)]
     pub read_as_today: bool,
+    /// The `input_version` with which it was uploaded, for as long as the grid lists its job.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub input_version: Option<assay_commitment::Hash>,
 }
 
 impl DatasetContents {

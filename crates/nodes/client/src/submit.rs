@@ -197,6 +197,7 @@ impl Client {
         }
         unpacked_size::check((request, &measured), (&draft, fleet), program.clone(), progress).await?;
         let expected_bytes = plan.guess_stored_bytes(&uploaded).max(request.datasets.len() as u64);
+        let note = stated_before::note_of(request, &measured);
         let room = UploadRoom {
             datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
             copied_datasets: request.input.datasets().map(|it| it.dataset.id).collect(),
@@ -205,7 +206,7 @@ impl Client {
             result_bytes: request.room.result_bytes,
             assume_sound: request.room.assume_sound,
             has_kept_samples: request.room.has_kept_samples,
-            input_version: measured.imported.as_ref().and_then(|it| stated_before::note(it, &options.stated)),
+            input_version: note.flatten(),
             trusted_pipe: measured.has_trusted_pipe,
             ..Default::default()
         };
@@ -215,8 +216,8 @@ impl Client {
             Err(refusal) if is_conflict(&refusal) => return Err(self.naming_job(refusal, key).await),
             upload => upload?,
         };
-        if upload.submitted_input.is_none() && measured.imported.is_some() {
-            stated_before::check_resumed(self, key, opening.room.input_version).await?;
+        if let Some(note) = note.filter(|_| upload.submitted_input.is_none()) {
+            stated_before::check_resumed(self, key, note).await?;
         }
         if upload.submitted_input.is_none()
             && let Some(remark) =

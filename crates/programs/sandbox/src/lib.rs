@@ -59,6 +59,8 @@ pub use file::{PipelineFileError, UserPipeline};
 pub use params::{NAME, PART_BYTES_MAX, PLAIN_VERSION, VERSION, side_paths};
 pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
-pub use samples::sheet::{SampleSheet, Samples, SheetOptions, beside as beside_sheet};
+pub use samples::sheet::{
+    SampleSheet, Samples, SheetOptions, beside as beside_sheet, ignoring as flag_to_ignore,
+};
 pub use self_test::{SelfTestJob, self_test_job};
 pub use side::StoredSide;

@@ -62,13 +62,11 @@ fn secrets_cut_from(word: &str) -> Option<String> {
     let (scheme, rest) = word.split_at(word.find("://").map_or(0, |at| at + "://".len()));
     let is_host =
         |text: &str| text.split('/').next().is_some_and(|host| host.contains('.')) && text.contains('/');
-    let place = match rest.split_once('?') {
-        // A bucket's key, and a pattern for files, may have a `?`.
-        Some((place, query)) if query.contains('=') || scheme.len() > "s3://".len() && !query.is_empty() => {
-            place
-        }
-        _ => rest,
+    // A bucket's key, a pattern for files and a question may have a `?` too.
+    let is_query = |&(place, query): &(&str, &str)| {
+        query.contains('=') && place.contains(['/', '.']) || scheme.len() > "s3://".len() && !query.is_empty()
     };
+    let place = rest.split_once('?').filter(is_query).map_or(rest, |(place, _)| place);
     let has_password = |user: &str| user.split('/').next().is_some_and(|name| name.contains(':'));
     let place = match place.rsplit_once('@') {
         Some((user, host)) if !scheme.is_empty() && !user.contains('/') => host,
@@ -121,7 +119,7 @@ fn no_text_keeps_a_urls_secret() {
         assert_eq!(without_url_secrets(text), clean);
     }
     for text in [
-        "why? s3://lab/L00?.fq L00?.fq",
+        "why? treated?(1=yes) s3://lab/L00?.fq L00?.fq",
         "https://host/a@b.fq mailto:ann@example.org study:april@2",
         "http://host?",
     ] {

@@ -1,6 +1,6 @@
 //! Holding a sheet's checksums to files that the grid has read before, and does not read again.
 //!
-//! The grid records each file's SHA-256, and no MD5. So an import also notes, with its key, a hash of the checksums that it is held
+//! The grid records each file's SHA-256, and no MD5. So an upload also notes, with its key, a hash of the checksums that it is held
 //! to. A repeated command that states the same ones has had them compared.
 
 use std::path::Path;
@@ -10,20 +10,34 @@ use assay_api::notary::{Measured, RemoteFile};
 use assay_commitment::Hash;
 use assay_program::{InputSummary, StatedChecksum};
 
-use crate::{Client, input::StatedChecksums};
+use crate::{
+    Client, JobRequest,
+    input::{MeasuredInput, StatedChecksums},
+};
 
 /// How a note begins. Earlier releases noted other hashes in the same place.
 const MARK: &[u8] = b"stated";
 
-/// What to note with an import's key. `None` if nothing is stated.
-pub(super) fn note(found: &Measured, stated: &StatedChecksums) -> Option<Hash> {
-    let of_each = Vec::from_iter(found.files.iter().map(|file| stated_of(file, stated)));
+/// What to note with the key of a request that has files of these names. `None` if nothing is stated.
+pub(crate) fn note<'a>(names: impl Iterator<Item = &'a str>, stated: &StatedChecksums) -> Option<Hash> {
+    let of_each = Vec::from_iter(names.map(|name| stated.get(Path::new(name))));
     let mut note = Hash::of_value("assay stated checksums", &of_each);
     note.0[..MARK.len()].copy_from_slice(MARK);
     (!stated.is_empty()).then_some(note)
 }
 
-/// Refuses to resume an import with other checksums than were noted. The note would vouch for what was never compared.
+/// The note of a request, if its files will not be read again when it is repeated, or when its dataset is used.
+pub(super) fn note_of(request: &JobRequest, input: &MeasuredInput) -> Option<Option<Hash>> {
+    let stated = &request.options.stated;
+    match &input.imported {
+        Some(found) => Some(note(found.files.iter().map(|file| file.url.expose()), stated)),
+        None => {
+            request.room.keep_input.then(|| note(input.files.iter().map(|it| &*it.input_file().name), stated))
+        }
+    }
+}
+
+/// Refuses to resume an upload with other checksums than were noted. The note would vouch for what was never compared.
 pub(super) async fn check_resumed(client: &Client, key: &str, note: Option<Hash>) -> anyhow::Result<()> {
     match client.key_use(key).await? {
         Some(upload) if upload.input_version.is_some_and(|it| it.0.starts_with(MARK) && Some(it) != note) => {
@@ -43,7 +57,7 @@ pub(super) async fn check(
     found: &Measured,
     stated: &StatedChecksums,
 ) -> anyhow::Result<()> {
-    let Some(note) = note(found, stated) else { return Ok(()) };
+    let Some(note) = note(found.files.iter().map(|file| file.url.expose()), stated) else { return Ok(()) };
     let job = client.key_use(key).await?.context("the key's job has just been deleted; try again")?;
     if job.input_version == Some(note) {
         return Ok(());

@@ -64,6 +64,7 @@ fn contents(shared: &Shared, submitter: &Submitter, id: &str) -> Result<DatasetC
         dataset: describe(shared, ledger, kept, ledger.inputs_time_left().remove(&kept.job)),
         packed_by: with_included(ledger, kept).map(|input| input.packed_by.clone()).collect(),
         ancestors: ledger.recorded_sources(&files).into_iter().map(super::report::ancestor).collect(),
+        input_version: ledger.input_version(kept.job),
         read_as_today: !ledger.may_have_older_reader(kept.job),
         files,
         unpacked_bytes: unpacked.collect(),

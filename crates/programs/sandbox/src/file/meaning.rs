@@ -57,8 +57,8 @@ pub(super) fn check_no_file_is_left_out(sheet: &SampleSheet, stages: &[&StageEnt
         None => Ok(()),
         Some((column, _)) => Err(format!(
             "the sheet's column \"{column}\" names a file like the input, which would not be read. Call it \"mate\", or give \
-             its files rows of their own. If it has no input, give --ignore-column {}",
-            assay_program::shell_word(column)
+             its files rows of their own. If it has no input, give {}",
+            samples::sheet::ignoring(column)
         )),
     }
 }

@@ -19,6 +19,7 @@ use std::{
 
 use assay_program::StatedChecksum;
 
+pub use self::columns::ignoring;
 use self::{formats::COMPRESSIONS, unread::Unread};
 use super::{NAME, Sample, SampleTable};
 use crate::PipelineFileError;
@@ -148,12 +149,12 @@ impl SampleSheet {
     pub fn tells_apart(&self, sample: &str, earlier: &BTreeMap<String, String>) -> Option<&str> {
         let entry = self.entry(sample)?;
         let differs = |&at: &usize| {
-            let earlier = earlier.get(&self.columns[at]).filter(|it| says_something(it));
+            let earlier = earlier.get(&self.columns[at]).filter(|it| !it.is_empty());
             let is_other = |field: &String, earlier: &String| {
                 field != earlier && earlier.split(';').all(|it| it != field)
             };
             earlier.is_some_and(|it| {
-                entry.fields[at].iter().any(|field| says_something(field) && is_other(field, it))
+                entry.fields[at].iter().any(|field| !field.is_empty() && is_other(field, it))
             })
         };
         self.telling_apart.iter().copied().find(differs).map(|at| &*self.columns[at])
@@ -167,7 +168,7 @@ impl SampleSheet {
     /// Refuses a sheet whose fields have a local folder or a URL's secret, and so must not be stored in a study.
     pub fn check_can_be_shared(&self) -> Result<(), PipelineFileError> {
         let Some(first) = self.private_columns.values().next() else { return Ok(()) };
-        let flags = Vec::from_iter(self.private_columns.keys().map(|column| columns::ignoring(column)));
+        let flags = Vec::from_iter(self.private_columns.keys().map(|column| ignoring(column)));
         let cause = format!(
             "{}. A study keeps its fields, which every user of the grid can read. Change the sheet, or give {}",
             first.cause,
@@ -230,10 +231,6 @@ pub fn beside(sheet: &Path, file: &str) -> PathBuf {
 
 fn is_remote(file: &str) -> bool {
     file.contains("://") || file.starts_with("job:")
-}
-
-fn says_something(field: &str) -> bool {
-    !field.is_empty() && field != columns::NOTHING
 }
 
 /// `runs/ann.fq.gz` is `ann`.

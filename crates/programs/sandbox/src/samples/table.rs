@@ -61,7 +61,7 @@ impl Layout {
     fn row(&self, cells: &[Cell]) -> Result<Row, String> {
         let text_of = |(at, cell): (usize, &Cell)| {
             let text = self.text_of(cell)?;
-            self.check_hides_no_row(cell, cells.len() - at - 1).map(|()| text.trim().to_owned())
+            self.check_hides_no_row(cell, [at, cells.len() - at - 1]).map(|()| text.trim().to_owned())
         };
         let row = Row {
             line: cells[0].line,
@@ -91,15 +91,20 @@ impl Layout {
         }
     }
 
-    /// Two stray marks, such as ditto marks, make one well-formed cell of all that is between them. `after` cells follow in its row.
-    fn check_hides_no_row(&self, cell: &Cell, after: usize) -> Result<(), String> {
-        let last = cell.written.matches('\n').count();
-        for (at, line) in cell.written.split('\n').enumerate().skip(1) {
-            let pieces = Vec::from_iter(line.split(self.separator));
-            let is_prose = pieces.len() > 1
-                && !self.is_spaced
-                && pieces[1..].iter().all(|it| it.starts_with(' ') && !is_sequence_file(it));
-            if !is_prose && pieces.len() + if at == last { after } else { 0 } >= self.width {
+    /// Two stray marks, such as ditto marks, make one well-formed cell of all that is between them. In its row, so many cells come
+    /// `before` it and `after` it.
+    fn check_hides_no_row(&self, cell: &Cell, [before, after]: [usize; 2]) -> Result<(), String> {
+        let lines =
+            Vec::from_iter(cell.written.split('\n').map(|line| Vec::from_iter(line.split(self.separator))));
+        let opens_in_a_row = before + lines[0].len() >= self.width;
+        for (at, pieces) in lines.iter().enumerate().skip(1) {
+            let is_wide = pieces.len() + if at + 1 == lines.len() { after } else { 0 } >= self.width;
+            let names_reads =
+                pieces.len() > 1 && pieces.iter().any(|it| is_sequence_file(it.trim_matches('"')));
+            let is_prose = !self.is_spaced
+                && pieces.get(1).is_some_and(|it| it.starts_with(' '))
+                && pieces[1..].iter().all(|it| it.is_empty() || it.starts_with(' '));
+            if is_wide && (names_reads || opens_in_a_row && !is_prose) {
                 return Err(format!(
                     "a quotation mark on line {} makes line {} part of one cell, but that reads as a row of its own. \
                      {STRAY_QUOTE}. If it is one cell, write it on one line",

@@ -64,7 +64,9 @@ fn the_sheets_of_nf_cores_pipelines_give_every_file_of_reads() {
         ("sampleID\tforwardReads\treverseReads\trun\na\t1.fq\t2.fq\tA", "a: 1.fq 2.fq"),
         ("ID\tR1\tR2\tLongFastQ\tFast5\na\t1.fq\t2.fq\tNA\tNA\nb\tNA\tNA\tl.fq\tNA", "a: 1.fq 2.fq; b: l.fq"),
         ("patient,sample,lane,fastq_1,fastq_2,bam\np,a,1,1.fq,2.fq,\np,a,2,,,a.bam", "a: 1.fq 2.fq a.bam"),
-        ("run_accession,file,submitted_md5\na,1.fq,<1>", "a: 1.fq=1"),
+        ("sample,file,original,original_md5\na,runs/1.x,1.x,<1>", "a: runs/1.x=1"),
+        ("sample,file,file_hash,commit_hash\na,1.fq,<1>,<2>22222222", "a: 1.fq=1"),
+        ("sample,file,fasta,fasta_md5,uuid\na,1.fq,ref.fa,<1>,<2>", "a: 1.fq"),
         ("sample,fastq,cell_count\na,1.fq,1000", "a: 1.fq"),
         (
             "group,replicate,fastq_1,fastq_2,control\na,1,1.fq,,\na,2,2.fq,,\na,2,3.fq,,",
@@ -146,7 +148,7 @@ fn a_field_with_a_local_folder_or_a_secret_cannot_be_shared_unless_it_is_left_ou
         "dir=/a/b",
         "file:///a",
         "https://host/x?token=1",
-        "see https://ann:secret@host",
+        "see https://ann:se(cr)et@host",
         "example.org/x?token=1",
     ] {
         let text = format!("sample,file,raw data\nann,/home/ann/a.fq,{cell}");
@@ -174,6 +176,13 @@ fn a_quotation_mark_swallows_no_row() {
             assert!(said.contains(cause), "{rows}: {said}");
         }
     }
+    for text in [
+        "\"Collection\nsite\",sample,file\n\"low tide\nturbid\",a,a.fq",
+        "sample,note,file\na,\"low tide\ndepth 1,200 m\",a.fq",
+        "sample,file,address\na,a.fq,\"1 Quay Road,\nHull, East Riding,\nUK\"",
+    ] {
+        assert_eq!(summary(text), "a: a.fq");
+    }
     let sheet =
         read("sample,file,note\na,a.fq,\"one, \"\"two\"\"\n\nmuddy, cold, wet\" \nb,b.fq,\"\"").unwrap();
     assert_eq!((&*sheet.fields("a")["note"], sheet.samples().count()), ("one, \"two\"  muddy, cold, wet", 2));
@@ -183,7 +192,15 @@ fn a_quotation_mark_swallows_no_row() {
 fn rows_of_one_name_are_lanes_only_if_nothing_tells_them_apart() {
     let sheet = |column: &str, second: &str| format!("sample,file,{column}\na,1.fq,1\na,2.fq,{second}");
     let names = |sheet: SampleSheet| Vec::from_iter(sheet.samples().map(|(name, _)| name)).join(" ");
-    for column in ["replicate", "patient", "site", "sample_accession", "patient_index"] {
+    for column in [
+        "replicate",
+        "patient",
+        "site",
+        "sample_accession",
+        "patient_index",
+        "seq_type",
+        "sample_description",
+    ] {
         let text = sheet(column, "2");
         assert!(read(&text).err().unwrap().contains(&format!("--sample-by sample --sample-by {column}")));
         assert_eq!(names(read_with(&text, &[], &["sample", column]).unwrap()), "a_1 a_2");
@@ -257,7 +274,12 @@ fn what_could_lose_reads_or_skip_a_checksum_is_refused() {
         ("sample,file\na,", "names no file"),
         ("sample,file,fastq_ftp\na,extra.fq,host/1.fq;host/2.fq", "\"fastq_ftp\" looks like input"),
         ("sample,file,mate,md5_2\na,1.fq,,<2>", "names none of the row's files"),
-        ("sample,file,sample_md5\na,1.fq,<1>", "names none of the row's files"),
+        ("run_accession,file,fastq_md5,submitted_md5\na,1.fq,,<1>", "names none of the row's files"),
+        ("sample,file,sum\na,1.fq,<1>", "names none of the row's files"),
+        ("sample,file\nhttps://ann:secret@host/a,1.fq", "name cannot have a URL's password"),
+        (",sample,file\np1,a,1.fq\np2,a,2.fq", "--sample-by 'column 1'"),
+        ("sample,file,-80 box\na,1.fq,HA\na,2.fq,NA", "--sample-by='-80 box'"),
+        ("sample,file,sample_md5\na.b,1.fq,<1>", "names none of the row's files"),
         ("sample,file,raw_md5\na,1.fq,<1>", "names none of the row's files"),
         ("sample,file,md5,md5_1\na,1.fq,<1>,<2>", "contradicts"),
         ("sample,file,sha1\na,1.fq,<1>11111111", "neither an MD5 nor a SHA-256"),

@@ -25,7 +25,7 @@ use crate::{
         names::{is_bucket_pattern, is_remote},
     },
     result_folder::on_every_core,
-    submit::stated_before::check_recorded,
+    submit::stated_before::{check_recorded, note},
 };
 
 const ADVICE: &str =
@@ -50,9 +50,13 @@ pub(super) async fn fit(
     let kept: Vec<_> = dataset.files.iter().map(|file| file.name.as_str()).collect();
     let given = expand_sheet(sheet, &expansions)?;
     check_same(&given, sheet_path.parent().unwrap_or(sheet_path), &kept)?;
-    let stated = sheet.checksums().clone();
+    let mut stated = sheet.checksums().clone();
     let names = Vec::from_iter(given.iter().map(|file| file.to_string_lossy().into_owned()));
     check_all_are_read(&stated, names.iter())?;
+    if note(names.iter().map(String::as_str), &stated) == dataset.input_version {
+        // Its files were held to just these when they were read.
+        stated.clear();
+    }
     let pairs = Vec::from_iter(given.into_iter().zip(dataset.files.clone()));
     let check = move || on_every_core(&pairs, |(path, kept)| check_contents(path, kept, stated.get(path)));
     tokio::task::spawn_blocking(check).await?.map(drop)

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::NewSample;
-use assay_program::{refused_name, shell_word};
-use assay_sandbox::{SampleSheet, SheetOptions};
+use assay_program::refused_name;
+use assay_sandbox::{SampleSheet, SheetOptions, flag_to_ignore};
 
 use super::{dataset, expand_cells};
 
@@ -41,9 +41,9 @@ fn check_files(sheet: &SampleSheet) -> anyhow::Result<()> {
     if let Some((column, file)) = sheet.unread_files().next() {
         bail!(
             "its column \"{column}\" names {}, which would not be counted. If that has reads, call the column \"mate\" or \
-             \"long_reads\", or give its files rows of their own. Otherwise give --ignore-column {}",
+             \"long_reads\", or give its files rows of their own. Otherwise give {}",
             refused_name(&file.to_string_lossy()),
-            shell_word(column)
+            flag_to_ignore(column)
         );
     }
     dataset::refuse_among(&sheet.files())
@@ -55,9 +55,9 @@ fn check_size(sheet: &SampleSheet, sample: &str) -> anyhow::Result<()> {
     match fields.iter().max_by_key(|(_, field)| field.len()) {
         Some((longest, _)) if bytes > NewSample::FIELDS_BYTES_MAX => bail!(
             "the fields of sample {sample} have {bytes} bytes, and a study keeps {} at most. To leave the longest out, give \
-             --ignore-column {}",
+             {}",
             NewSample::FIELDS_BYTES_MAX,
-            shell_word(longest)
+            flag_to_ignore(longest)
         ),
         _ => Ok(()),
     }

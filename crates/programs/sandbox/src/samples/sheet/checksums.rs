@@ -1,14 +1,14 @@
 //! Which of a row's files each of its checksums is of. One that fits no file is refused, since it would never be compared.
 
-use assay_program::StatedChecksum;
+use assay_program::{StatedChecksum, without_folders};
 
 use super::{
-    columns::{Columns, NamedFile, ignoring},
+    columns::{Columns, NamedFile, has_word, ignoring},
     formats::format_of,
 };
 
 /// A column whose name has one of these holds checksums. Only MD5 and SHA-256 can be compared.
-const WORDS: [&str; 12] = [
+const WORDS: [&str; 11] = [
     "md5sum",
     "md5",
     "sha256sum",
@@ -20,42 +20,71 @@ const WORDS: [&str; 12] = [
     "crc32",
     "checksums",
     "checksum",
-    "hash",
 ];
+/// With one of these it does if its cells look so. A `hash` is often a commit's.
+const VAGUE_WORDS: [&str; 2] = ["hash", "digest"];
+/// A column with one of these words names something, even with 32 hexadecimal digits.
+const IDS: [&str; 4] = ["id", "uuid", "guid", "key"];
 /// CRC-32 has so many, and no checksum has fewer.
 const DIGITS_MIN: usize = 8;
 const MD5_DIGITS: usize = 32;
-/// ENA has a run in these forms too, each with its own checksums.
-const OTHER_FORMS_AT_ENA: [&str; 4] = ["fastq", "submitted", "sra", "bam"];
+/// ENA has a run in these forms, each with its own checksums.
+const FORMS_AT_ENA: [&str; 4] = ["fastq", "submitted", "sra", "bam"];
 
 /// What a column's checksums are of, such as `fastq1` for `MD5 (fastq_1)`, or nothing for `md5`. `None` for any other column.
-pub fn subject_of(column: &str) -> Option<String> {
+pub fn subject_of(column: &str, cell: &str) -> Option<String> {
     let plain = plain(column);
-    // `hash` alone is often a commit's.
-    let is_checksum = WORDS.iter().any(|&word| word != "hash" && plain.contains(word));
-    is_checksum.then(|| WORDS.iter().fold(plain, |rest, word| rest.replace(word, "")))
+    let has = |words: &[&str]| words.iter().any(|word| plain.contains(word));
+    let is_checksum = has(&WORDS) || has(&VAGUE_WORDS) && are_checksums(cell);
+    is_checksum.then(|| WORDS.iter().chain(&VAGUE_WORDS).fold(plain, |rest, word| rest.replace(word, "")))
+}
+
+pub fn may_have_checksums(column: &str) -> bool {
+    WORDS.iter().chain(&VAGUE_WORDS).any(|word| plain(column).contains(word))
 }
 
 fn plain(column: &str) -> String {
     column.to_lowercase().replace(|letter: char| !letter.is_alphanumeric(), "")
 }
 
+fn are_checksums(cell: &str) -> bool {
+    cell.split(';').all(|digits| StatedChecksum::try_from(digits.trim().to_owned()).is_ok())
+}
+
 fn has_digest(cell: &str, digits_min: usize) -> bool {
     cell.split(|letter: char| !letter.is_ascii_hexdigit()).any(|digits| digits.len() >= digits_min)
 }
 
+fn refusal(column: &str, why: &str) -> String {
+    format!("its column \"{column}\" {why}. To leave it out, give {}", ignoring(column))
+}
+
 impl Columns {
     pub(super) fn add_checksums(&self, row: &[String], files: &mut [NamedFile]) -> Result<(), String> {
-        for (at, column) in self.header.iter().enumerate() {
-            let (Some(cell), Some(subject)) = (self.cell(row, at), subject_of(column)) else { continue };
-            let refuse = |why: String| {
-                format!("its column \"{column}\" {why}. To leave it out, give {}", ignoring(column))
+        let of_no_file = |column| {
+            refusal(
+                column,
+                "has a checksum, but names none of the row's files. Call it \"md5\" or \"sha256\"",
+            )
+        };
+        // It may be of something else, so it is a doubt only beside a file that has no checksum.
+        let mut unclear = None;
+        for (at, column) in self.header.iter().enumerate().filter(|(at, _)| !self.naming.contains(at)) {
+            let Some(cell) = self.cell(row, at).filter(|_| files.iter().all(|it| it.column != at)) else {
+                continue;
             };
+            let Some(subject) = subject_of(column, cell) else {
+                unclear = unclear.or((are_checksums(cell) && !has_word(column, &IDS)).then_some(column));
+                continue;
+            };
+            let refuse = |why: String| refusal(column, &why);
             let Some(places) = self.files_called(&subject, row, files) else {
                 let is_plain_checksum =
                     cell.len() >= DIGITS_MIN && has_digest(cell, cell.len()) && cell.parse::<u64>().is_err();
-                if is_plain_checksum || has_digest(cell, MD5_DIGITS) {
-                    return Err(refuse("has a checksum, but names none of the row's files. Call it as their column, with _md5 or _sha256".into()));
+                if self.is_of_ena() && FORMS_AT_ENA.contains(&&*subject) {
+                    unclear = unclear.or((!self.reads_from_ena()).then_some(column));
+                } else if is_plain_checksum || has_digest(cell, MD5_DIGITS) {
+                    return Err(of_no_file(column));
                 }
                 continue;
             };
@@ -78,7 +107,10 @@ impl Columns {
                 files[place].checksum = Some(all.ok_or_else(|| refuse("contradicts an earlier one".into()))?);
             }
         }
-        Ok(())
+        match unclear {
+            Some(column) if files.iter().any(|file| file.checksum.is_none()) => Err(of_no_file(column)),
+            _ => Ok(()),
+        }
     }
 
     /// The places of the `files` that `subject` stands for. There are none if it is a file that the job does not read, such as a
@@ -106,13 +138,16 @@ impl Columns {
                 Vec::from_iter(mates.get(side - 1).copied())
             }
             ("fastq", _) if at_ena.is_some() && !self.reads_from_ena() => short,
-            // The sheet's own files may be copies of either form.
-            ("submitted", _) if column("fastqmd5").is_none() && !self.reads_from_ena() => short,
             ("fastq" | "file", _) if own.is_none() && !self.reads_from_ena() => (0..files.len()).collect(),
             _ => Vec::new(),
         };
-        let is_unread = own.is_some_and(|at| format_of(&row[at]).is_some())
-            || self.is_of_ena() && OTHER_FORMS_AT_ENA.contains(&subject);
-        Some(places).filter(|places| !places.is_empty() || is_unread)
+        let other_file = own.filter(|at| places.is_empty() && !self.naming.contains(at)).map(|at| &row[at]);
+        match other_file.filter(|it| format_of(it).is_some()) {
+            // A further column may name one of the row's files again, as without its folder.
+            Some(other) => Some(Vec::from_iter(
+                (0..files.len()).filter(|&at| without_folders(&files[at].name) == without_folders(other)),
+            )),
+            None => Some(places).filter(|places| !places.is_empty()),
+        }
     }
 }

@@ -31,7 +31,7 @@ const IN_PLACE_OF_FASTQ: [&str; 2] = ["fasta", "bam"];
 pub const AT_ENA: [&str; 2] = ["fastq_ftp", "submitted_ftp"];
 const INDEXES: [&str; 4] = ["bai", "crai", "csi", "pbi"];
 /// What some pipelines want in a cell that has nothing.
-pub const NOTHING: &str = "NA";
+const NOTHING: &str = "NA";
 
 /// A file as a row names it.
 pub struct NamedFile {
@@ -77,7 +77,12 @@ pub fn has_word(column: &str, words: &[&str]) -> bool {
 
 /// The flag that leaves a column out.
 pub fn ignoring(column: &str) -> String {
-    format!("--ignore-column {}", shell_word(column))
+    flag("--ignore-column", column)
+}
+
+/// A flag with its value, as a user can paste it.
+pub fn flag(name: &str, column: &str) -> String {
+    format!("{name}{}{}", if column.starts_with('-') { '=' } else { ' ' }, shell_word(column))
 }
 
 impl Columns {

@@ -53,8 +53,20 @@ const OF_A_LANE: [&str; 44] = [
     "basecaller",
 ];
 /// Beside one of those, these words say that the column is the sample's after all, as in `patient_index`.
-const OF_A_SAMPLE: [&str; 10] =
-    ["strategy", "sample", "patient", "subject", "donor", "individual", "replicate", "rep", "cell", "cells"];
+const OF_A_SAMPLE: [&str; 12] = [
+    "type",
+    "source",
+    "strategy",
+    "sample",
+    "patient",
+    "subject",
+    "donor",
+    "individual",
+    "replicate",
+    "rep",
+    "cell",
+    "cells",
+];
 /// The further columns in which the runs of one sample differ at ENA.
 const OF_A_RUN_AT_ENA: [&str; 9] = [
     "experiment_",
@@ -72,8 +84,7 @@ const OF_A_RUN_AT_ENA: [&str; 9] = [
 pub fn may_differ(column: &str, is_of_ena: bool) -> bool {
     let words = words_of(column).join(" ").replace("flow cell", "flowcell");
     let has = |wanted: &[&str]| words.split(' ').any(|word| wanted.contains(&word));
-    has(&OF_A_LANE) && !has(&OF_A_SAMPLE)
-        || has(&NOTES)
-        || checksums::subject_of(column).is_some()
+    (has(&OF_A_LANE) || has(&NOTES)) && !has(&OF_A_SAMPLE)
+        || checksums::may_have_checksums(column)
         || is_of_ena && OF_A_RUN_AT_ENA.iter().any(|start| column.to_lowercase().starts_with(start))
 }

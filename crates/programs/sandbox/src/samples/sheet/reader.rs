@@ -5,15 +5,14 @@ use std::{
     path::Path,
 };
 
-use assay_program::{read_saved_text, shell_word};
+use assay_program::{has_url_secret, read_saved_text};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
     Entry, SampleSheet, SheetOptions, beside,
-    columns::{Columns, NamedFile, ignoring, names_samples},
+    columns::{Columns, NamedFile, flag, ignoring, names_samples},
     lanes,
     private::private_part,
-    says_something,
     unread::{ADDRESSES_AT_ENA, Unread},
 };
 use crate::{
@@ -47,13 +46,16 @@ pub fn read(path: &Path, options: &SheetOptions) -> Result<SampleSheet, Pipeline
         }
     }
     leave_out(&options.ignored_columns, &mut rows).map_err(refuse)?;
+    let has_row_numbers = (0..=1).any(|first| {
+        rows.iter().skip(1).zip(first..).all(|(row, number)| row.cells.first() == Some(&format!("{number}")))
+    });
     let mut rows = rows.into_iter();
     let columns = Columns::of(rows.next().unwrap_or_default().cells, &options.sample_by).map_err(refuse)?;
 
     let fields = Vec::from_iter(columns.fields());
     let names = Vec::from_iter(fields.iter().map(|&at| columns.header[at].clone()));
     let tells_apart = |&at: &usize| {
-        let is_row_number = names[at].strip_prefix(UNNAMED) == Some("1");
+        let is_row_number = has_row_numbers && names[at].strip_prefix(UNNAMED) == Some("1");
         options.sample_by.is_empty() && !is_row_number && !lanes::may_differ(&names[at], columns.is_of_ena())
     };
     let telling_apart = (0..names.len()).filter(tells_apart).collect();
@@ -136,6 +138,9 @@ impl Reader<'_> {
         if parts.iter().any(String::is_empty) || name.contains(char::is_control) {
             return Err("a sample needs a name, which cannot have tabs or line ends".into());
         }
+        if name.split_whitespace().any(has_url_secret) {
+            return Err("a sample's name cannot have a URL's password or query, since others see it".into());
+        }
         let Some(&place) = self.sheet.places.get(&name) else {
             self.check_is_new(&name)?;
             let fields = vec![BTreeSet::new(); self.fields.len()];
@@ -173,7 +178,7 @@ impl Reader<'_> {
     /// The flag that names the samples as now, and by a `further` column.
     fn sample_by(&self, further: Option<&str>) -> String {
         let columns = self.columns.naming.iter().map(|&at| &*self.columns.header[at]).chain(further);
-        Vec::from_iter(columns.map(|column| format!("--sample-by {}", shell_word(column)))).join(" ")
+        Vec::from_iter(columns.map(|column| flag("--sample-by", column))).join(" ")
     }
 
     fn check_unread(&mut self, row: &Row, at: usize, files: &[NamedFile]) -> Result<(), String> {
@@ -198,8 +203,8 @@ impl Reader<'_> {
         let (text, entry) = (on_one_line(cell), &self.sheet.entries[place]);
         let mut others = entry.fields[field].iter().filter(|&it| *it != text);
         if self.sheet.telling_apart.contains(&field)
-            && says_something(cell)
-            && others.clone().any(|it| says_something(it))
+            && !cell.is_empty()
+            && others.clone().any(|it| !it.is_empty())
         {
             return Err(format!(
                 "an earlier row is also called \"{}\", but has another \"{column}\". If they are two samples, give {}. If they \

@@ -5,7 +5,7 @@ use std::{fs, io::BufRead, path::Path};
 use assay_program::{InputFile, text::InputContents};
 
 use super::{
-    beside, checksums,
+    beside,
     columns::{AT_ENA, Columns, NamedFile, has_word, words_of},
     formats::{FASTQ, OTHER_READS, PERHAPS_READS, format_of, has_format},
     is_remote,
@@ -70,7 +70,7 @@ impl Columns {
             return None;
         }
         let is_misspelt = ["file", "fastq", "mate"].contains(&&*words_of(column).concat());
-        if is_misspelt && checksums::subject_of(column).is_none() || has_format(field, &FASTQ) {
+        if is_misspelt || has_format(field, &FASTQ) {
             return Some(Unread::Reads);
         }
         let is_reference = lower == "fasta" || has_word(column, &REFERENCES);

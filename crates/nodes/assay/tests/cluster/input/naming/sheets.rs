@@ -146,7 +146,7 @@ fn a_dataset_is_read_with_other_columns_of_its_sheet_but_not_with_other_samples_
         let rows = format!("ann,a.fq,north,{checksum}\n{second},b.fq,,\nbo,c.fq,south,");
         scene.write("sheet.csv", &format!("sample,file,site,checksum\n{rows}"));
     };
-    write("ann", &right);
+    write("ann", &md5);
     let first = scene.job("--keep-input --pipeline each --samples sheet.csv");
     scene.run("rm ?.fq");
     let words = format!("--samples sheet.csv dataset:{} --pipeline", first.dataset.unwrap());
@@ -155,7 +155,7 @@ fn a_dataset_is_read_with_other_columns_of_its_sheet_but_not_with_other_samples_
     for (second, checksum, cause) in [
         ("bo", &right, "with the sample sheet that it had"),
         ("ann", &other, "had another SHA-256"),
-        ("ann", &md5, "--ignore-column"),
+        ("ann", &"0".repeat(32), "--ignore-column"),
     ] {
         write(second, checksum);
         scene.expect_refusal(&format!("{words} each"), cause);
