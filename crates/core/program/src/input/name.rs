@@ -60,6 +60,18 @@ pub fn without_url_secrets(text: &str) -> String {
 /// `None` if it has none.
 fn secrets_cut_from(word: &str) -> Option<String> {
     let (scheme, rest) = word.split_at(word.find("://").map_or(0, |at| at + "://".len()));
+    // What follows a host's name and a colon is a port. Anything else is a password, whatever signs it has.
+    let front = rest
+        .split(['/', '?', '#', '@'])
+        .next()
+        .and_then(|it| it.split_once(':'))
+        .filter(|_| !rest.starts_with('['));
+    if let Some((_, after)) = rest.rsplit_once('@').filter(|_| !scheme.is_empty())
+        && front.is_some_and(|(_, port)| port.parse::<u16>().is_err())
+    {
+        let shown = format!("{scheme}{after}");
+        return secrets_cut_from(&shown).or(Some(shown));
+    }
     let is_host =
         |text: &str| text.split('/').next().is_some_and(|host| host.contains('.')) && text.contains('/');
     // A bucket's key, a pattern for files and a question may have a `?` too.
@@ -112,6 +124,7 @@ fn no_text_keeps_a_urls_secret() {
     for (text, clean) in [
         ("cannot read https://ann:secret@host/a.fq?secret: gone", "cannot read https://host/a.fq: gone"),
         ("(see example.org/a.fq?token=secret).\nNext", "(see example.org/a.fq).\nNext"),
+        ("ftp://ann:secret?a/b@nas/x", "ftp://nas/x"),
         ("http://secret@host", "http://host"),
         ("https://ann:se/cret@example.org/a", "https://example.org/a"),
         ("ann:secret@example.org/a", "example.org/a"),

@@ -275,6 +275,8 @@ fn what_could_lose_reads_or_skip_a_checksum_is_refused() {
         ("sample,file,fastq_ftp\na,extra.fq,host/1.fq;host/2.fq", "\"fastq_ftp\" looks like input"),
         ("sample,file,mate,md5_2\na,1.fq,,<2>", "names none of the row's files"),
         ("run_accession,file,fastq_md5,submitted_md5\na,1.fq,,<1>", "names none of the row's files"),
+        ("run_accession,fastq_ftp,long_reads,fastq_md5\na,,1.fq,<1>", "names none of the row's files"),
+        ("sample,file\na,1.fq\n\"\"\"\",2.fq", "ditto mark"),
         ("sample,file,sum\na,1.fq,<1>", "names none of the row's files"),
         ("sample,file\nhttps://ann:secret@host/a,1.fq", "name cannot have a URL's password"),
         (",sample,file\np1,a,1.fq\np2,a,2.fq", "--sample-by 'column 1'"),

@@ -3,7 +3,7 @@
 use assay_program::{StatedChecksum, without_folders};
 
 use super::{
-    columns::{Columns, NamedFile, has_word, ignoring},
+    columns::{AT_ENA, Columns, NamedFile, has_word, ignoring},
     formats::format_of,
 };
 
@@ -69,6 +69,7 @@ impl Columns {
         };
         // It may be of something else, so it is a doubt only beside a file that has no checksum.
         let mut unclear = None;
+        let is_from_ena = files.iter().any(|file| AT_ENA.contains(&&*self.lower[file.column]));
         for (at, column) in self.header.iter().enumerate().filter(|(at, _)| !self.naming.contains(at)) {
             let Some(cell) = self.cell(row, at).filter(|_| files.iter().all(|it| it.column != at)) else {
                 continue;
@@ -82,7 +83,7 @@ impl Columns {
                 let is_plain_checksum =
                     cell.len() >= DIGITS_MIN && has_digest(cell, cell.len()) && cell.parse::<u64>().is_err();
                 if self.is_of_ena() && FORMS_AT_ENA.contains(&&*subject) {
-                    unclear = unclear.or((!self.reads_from_ena()).then_some(column));
+                    unclear = unclear.or((!is_from_ena).then_some(column));
                 } else if is_plain_checksum || has_digest(cell, MD5_DIGITS) {
                     return Err(of_no_file(column));
                 }

@@ -6,7 +6,8 @@
 use super::{checksums, columns::words_of, unread::NOTES};
 
 /// A column with one of these words is a lane's own.
-const OF_A_LANE: [&str; 44] = [
+const OF_A_LANE: [&str; 45] = [
+    "filesize",
     "lane",
     "lanes",
     "run",

@@ -4,7 +4,7 @@ use assay_program::has_url_secret;
 
 /// What a field has that others should not see, if anything. At ENA, `host:/folder/file` is a public address.
 pub fn private_part(field: &str, is_address_at_ena: bool) -> Option<&'static str> {
-    let is_between_words = |letter: char| letter.is_whitespace() || "\"'<>()[];,".contains(letter);
+    let is_between_words = |letter: char| letter.is_whitespace() || "\"'<>()[];,`|".contains(letter);
     if field.split_whitespace().chain(field.split(is_between_words)).any(has_url_secret) {
         return Some("a URL's password or query");
     }

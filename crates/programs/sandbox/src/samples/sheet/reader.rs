@@ -135,8 +135,10 @@ impl Reader<'_> {
     fn place_of(&mut self, row: &Row) -> Result<usize, String> {
         let parts = Vec::from_iter(self.columns.naming.iter().map(|&at| row.cells[at].clone()));
         let name = parts.join("_");
-        if parts.iter().any(String::is_empty) || name.contains(char::is_control) {
-            return Err("a sample needs a name, which cannot have tabs or line ends".into());
+        if parts.iter().any(|part| part.trim_matches('"').is_empty()) || name.contains(char::is_control) {
+            return Err(
+                "a sample needs a name, which cannot be a ditto mark, or have tabs or line ends".into()
+            );
         }
         if name.split_whitespace().any(has_url_secret) {
             return Err("a sample's name cannot have a URL's password or query, since others see it".into());
