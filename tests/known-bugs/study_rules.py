@@ -1,4 +1,4 @@
-"""What a row of a sheet may do to a sample. It was written from the documented rules, and knows nothing of jobs, keys or revisions."""
+"""What a row of a sheet may do to a sample. It follows the documented rules, and knows nothing of jobs, keys or revisions."""
 from collections import namedtuple
 
 # A file's bytes: a number that stands for its reads, and "plain", "gzip", "tar" or "damaged".
@@ -63,9 +63,10 @@ def granted(sample, row):
 def is_within_reach(sample, row, after):
     """Whether the grid has, or can be sent, all that an accepted row needs. Then it must not be refused."""
     has, wants, at_hand = ([it.data for it in files] for files in (sample.lanes, after.lanes, row.files))
-    if has == wants and sample.state == "counted" and sample.kept == after.kept:
+    is_known = "--replace" not in row.flags or not any(file.data and "://" in file.address for file in row.files)
+    if is_known and has == wants and sample.state == "counted" and sample.kept == after.kept:
         return True
-    stored = has if sample.kept and all(has.count(it) <= wants.count(it) for it in has) else []
+    stored = has if is_known and sample.kept and all(has.count(it) <= wants.count(it) for it in has) else []
     # One upload cannot have both paths and URLs.
     kinds = {"://" in file.address for file in row.files if wants.count(file.data) > stored.count(file.data)}
     return len(kinds) < 2 and all(wants.count(it) <= max(stored.count(it), at_hand.count(it)) for it in wants)
