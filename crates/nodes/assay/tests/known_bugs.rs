@@ -332,3 +332,8 @@ fn a_whole_restore_cannot_begin_from_a_file_with_no_ledger() {
 fn a_host_with_only_a_notary_is_installed_like_any_other_in_a_new_grid() {
     play("notary-only-host-cannot-begin-again", None);
 }
+
+#[test]
+fn every_signed_version_of_a_random_history_is_what_the_model_of_a_study_says() {
+    play("study-model --seed 1 --steps 150", None);
+}
