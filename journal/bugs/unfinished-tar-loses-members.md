@@ -6,5 +6,6 @@
 - **Fix:** Over 4 MiB of zeros after an archive are refused. Fewer cannot be told from the padding of a tar with large records, so such a tar can still lose its last 4 MiB.
 - **Narrowed since:** Padding ends a record, so over 10 KiB of it must bring the archive's length to a multiple of a power of two that holds it. For a tar of the usual records, a tail of 16 KiB then passes one time in eight, and one of 1 MiB one time in 512 (calculated).
   Allowing any size of record would catch nothing, since nearly every length has a divisor that fits.
+- **Closed in 0.10.0:** Another check found a tail of 28,160 zeros that fitted. Now over 10 KiB are always refused, also after compressed data. Within 10 KiB [no fix can exist](../evidence-of-cuts.md#where-no-fix-can-exist).
 - **Test:** `a_tar_whose_last_members_are_still_zeros_is_refused`.
-- **Cost:** A whole tar with records of another size over 10 KiB, as from `tar -b 126`, is mostly refused, and must be unpacked.
+- **Cost:** A whole tar with over 10 KiB of padding, as from `tar -b 128`, is refused, and must be unpacked.

@@ -39,6 +39,8 @@ pub struct InputSource {
     /// Objects in a bucket, and files on an archive or in results. Notaries read them, so they never pass through this machine.
     pub(crate) urls: Vec<String>,
     waivers: Waivers,
+    /// The names of the files that a sheet calls mates.
+    mates: Vec<[PathBuf; 2]>,
 }
 
 /// A file or a pipe on this machine.
@@ -85,6 +87,7 @@ impl InputSource {
                 files: Vec::new(),
                 urls: names.iter().map(|name| name.display().to_string()).collect(),
                 waivers: Waivers::default(),
+                mates: Vec::new(),
             });
         }
         ensure!(
@@ -97,6 +100,7 @@ impl InputSource {
             files: names.iter().map(file).chain(outputs).collect::<Result<_, _>>()?,
             urls: Vec::new(),
             waivers: Waivers::default(),
+            mates: Vec::new(),
         })
     }
 
@@ -118,6 +122,13 @@ impl InputSource {
     /// Whether some of it is gone once it has been read.
     pub(crate) fn has_pipes(&self) -> bool {
         self.files.iter().any(|file| file.bytes.is_none())
+    }
+
+    /// Notes the pairs among its files, of all those that a sheet has.
+    pub(crate) fn note_mates(&mut self, mates: &BTreeMap<PathBuf, PathBuf>) {
+        let names = self.files.iter().map(|local| &local.file.name).chain(&self.urls);
+        let pairs = names.filter_map(|name| mates.get_key_value(Path::new(name)));
+        self.mates = pairs.map(|(file, mate)| [file.clone(), mate.clone()]).collect();
     }
 
     /// The name of a pipe whose writer's failure would go unseen, if it has one.

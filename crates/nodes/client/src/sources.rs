@@ -132,7 +132,7 @@ impl Client {
             progress,
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
-        input.waivers.check_read(&inputs)?;
+        input.check_read(&inputs)?;
         if !options.allow_repeats {
             FilesRead::default().check_upload(upload, input.files, &inputs)?;
         }

@@ -362,7 +362,7 @@ impl Client {
             }
             None => (saving.await?, None),
         };
-        input.waivers.check_read(&inputs)?;
+        input.check_read(&inputs)?;
         if !options.allow_repeats {
             read.check_upload(upload, input.files, &inputs)?;
         }

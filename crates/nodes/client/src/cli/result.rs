@@ -195,7 +195,7 @@ impl Reference {
         };
         bar.finish_and_clear();
         let (root, inputs) = outcome?;
-        self.commands.waivers.check_read(&inputs)?;
+        self.commands.waivers.check_read(&inputs, [])?;
         if !self.repeats.allow_repeats {
             let program = if user.is_some() { assay_sandbox::NAME } else { assay_tidewater::NAME };
             FilesRead::default().check(program, local, &inputs)?;

@@ -119,6 +119,8 @@ struct Session<'a> {
     client: Client,
     catalog: &'a dyn Catalog,
     read: FilesRead,
+    /// The pairs of files that a sheet of reads names, once it has been read.
+    mates: std::sync::OnceLock<std::collections::BTreeMap<PathBuf, PathBuf>>,
     /// Held while a file is parsed only to be compared.
     reading: tokio::sync::Mutex<()>,
 }
@@ -140,6 +142,7 @@ impl Submit {
             client: grid.connect()?,
             catalog,
             read: FilesRead::default(),
+            mates: Default::default(),
             reading: Default::default(),
         };
         if let Some(sheet) = sheet {
@@ -172,7 +175,7 @@ impl Submit {
     /// Returns once the job is acknowledged, and says whether its key had made it earlier.
     async fn upload(
         &self,
-        Session { grid, client, catalog, read, .. }: &Session<'_>,
+        Session { grid, client, catalog, read, mates, .. }: &Session<'_>,
         kmer_args: TidewaterPlanner,
         sheet: &SheetArgs,
         files: &[PathBuf],
@@ -182,6 +185,7 @@ impl Submit {
         let mut given = sheet.or_files(files)?.with_commands(&self.commands)?;
         let mut input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         self.commands.waivers.apply(&mut input)?;
+        mates.get().inspect(|mates| input.note_mates(mates));
         let user = self.pipeline.read(risk, &given, &input)?;
         stated.append(&mut given.stated);
         let recorded = given.included.iter().chain(input.datasets()).flat_map(|it| &it.ancestors).collect();

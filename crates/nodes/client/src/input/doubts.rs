@@ -56,13 +56,19 @@ impl Waivers {
         Ok(())
     }
 
-    /// Refuses what is in doubt once all has been `read`.
-    pub(crate) fn check_read(self, read: &[InputSummary]) -> anyhow::Result<()> {
+    /// Refuses what is in doubt once all has been `read`. A sheet has called some of those files `mates`.
+    pub(crate) fn check_read<'a>(
+        self,
+        read: &'a [InputSummary],
+        mates: impl IntoIterator<Item = [&'a InputSummary; 2]>,
+    ) -> anyhow::Result<()> {
         let observed = || read.iter().map(|file| &file.observed);
         if let Some(doubt) = observed().find_map(|it| it.doubt.as_ref()).filter(|_| !self.as_is) {
             bail!("{doubt}. If the file is as you meant it, give --as-is");
         }
-        match Observed::unequal_mates(observed()).filter(|_| !self.allow_unequal_mates) {
+        let stated = mates.into_iter().find(|[one, other]| one.records != other.records);
+        let stated = stated.map(|pair| pair.map(|file| (&*file.name, file.records)));
+        match stated.or_else(|| Observed::unequal_mates(observed())).filter(|_| !self.allow_unequal_mates) {
             Some([(one, reads), (other, mates)]) => bail!(
                 "{one} has {reads} reads, but its mate {other} has {mates}, so one seems to be cut short. If each was filtered by \
                  itself, give --allow-unequal-mates"

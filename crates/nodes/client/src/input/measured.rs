@@ -1,15 +1,17 @@
 //! What is known of an input before it is uploaded.
 
+use std::{collections::BTreeMap, path::Path};
+
 use assay_api::{
     FileList, Submission,
     notary::{Measured, RemoteFile},
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
-use assay_program::stem_and_ending;
+use assay_program::{InputSummary, stem_and_ending};
 use indicatif::ProgressBar;
 
-use super::{InputSource, LocalFile, ReadOptions, Waivers, check_all_are_read, set_length};
+use super::{InputSource, LocalFile, ReadOptions, check_all_are_read, set_length};
 use crate::{
     Client, Error,
     plan::{InputSample, pipes},
@@ -26,8 +28,7 @@ pub(crate) struct MeasuredInput<'a> {
     pub samples: Vec<InputSample>,
     /// Whether only its submitter's word says that all of it comes.
     pub has_trusted_pipe: bool,
-    /// For what reading it shows.
-    pub waivers: Waivers,
+    source: &'a InputSource,
     urls: &'a [String],
 }
 
@@ -35,7 +36,7 @@ impl<'a> MeasuredInput<'a> {
     /// Finds an input's size, and gives the progress bar that length. It refuses a file that is named twice, and a checksum that
     /// would not be compared.
     pub async fn of(
-        source @ InputSource { files, urls, waivers }: &'a InputSource,
+        source @ InputSource { files, urls, waivers, .. }: &'a InputSource,
         client: &Client,
         options: &ReadOptions,
         progress: &ProgressBar,
@@ -70,7 +71,7 @@ impl<'a> MeasuredInput<'a> {
         let is_unvouched = |file: &&RemoteFile| {
             file.bytes.is_none()
                 && guess_head(&file.url.to_string()) != [0x1f]
-                && !options.stated.contains_key(std::path::Path::new(file.url.expose()))
+                && !options.stated.contains_key(Path::new(file.url.expose()))
         };
         let unvouched = imported.iter().flat_map(|found| &found.files).find(is_unvouched);
         unvouched.map_or(Ok(()), |file| waivers.check_unsized(&file.url.to_string()))?;
@@ -78,12 +79,22 @@ impl<'a> MeasuredInput<'a> {
         if has_trusted_pipe {
             assay_api::check_can_trust_pipe(client.active_format().await?)?;
         }
-        let input = Self { files, imported, samples, has_trusted_pipe, waivers: *waivers, urls };
+        let input = Self { files, imported, samples, has_trusted_pipe, source, urls };
         check_all_are_read(
             &options.stated,
             local_names.map(String::as_str).chain(input.remote_files().map(|file| file.url.expose())),
         )?;
         Ok(input)
+    }
+
+    /// Refuses what is in doubt once each file has been `read`.
+    pub fn check_read(&self, read: &[InputSummary]) -> anyhow::Result<()> {
+        let InputSource { waivers, mates, .. } = self.source;
+        let names = self.files.iter().map(|local| &*local.file.name).chain(self.remote_files().map(|file| file.url.expose()));
+        let by_name = BTreeMap::from_iter(names.map(Path::new).zip(read));
+        let pairs =
+            mates.iter().filter_map(|[file, mate]| Some([*by_name.get(&**file)?, *by_name.get(&**mate)?]));
+        waivers.check_read(read, pairs)
     }
 
     fn remote_files(&self) -> impl Iterator<Item = &RemoteFile> {

@@ -43,6 +43,8 @@ pub struct SampleSheet {
     /// The columns that a study cannot keep, each with the first row that shows why.
     private_columns: BTreeMap<String, PipelineFileError>,
     checksums: BTreeMap<PathBuf, StatedChecksum>,
+    /// Each file that a row gives a mate, with that mate.
+    pub mates: BTreeMap<PathBuf, PathBuf>,
 }
 
 #[derive(Clone, Default)]

@@ -86,6 +86,7 @@ impl Submit {
             Some(study) => (self.kept_samples(client, study).await?, None),
             None => {
                 let sheet = sheet_of_reads::read(path, &self.sheet.options(), self.name.is_some())?;
+                session.mates.get_or_init(|| sheet.mates.clone());
                 (list_samples(&sheet, path), Some(sheet))
             }
         };

@@ -120,6 +120,10 @@ impl Reader<'_> {
                 self.note_private(row, at);
             }
         }
+        let of_side = |column| Vec::from_iter(files.iter().filter(|file| Some(file.column) == column));
+        if let [[file], [mate]] = self.columns.pair.map(of_side).each_ref().map(Vec::as_slice) {
+            self.sheet.mates.insert(beside(self.path, &file.name), beside(self.path, &mate.name));
+        }
         for NamedFile { name, checksum, .. } in files {
             let file = beside(self.path, &name);
             if let Some(new) = checksum {

@@ -18,12 +18,16 @@ fn a_file_with_fewer_reads_than_its_mate_is_refused_wherever_the_two_are_read() 
     scene.write("whole", &mates(2, 6));
     scene.write("s_R2.fq", &mates(2, 4));
     scene.write("s.csv", "sample,fastq_1,fastq_2\nann,s_R1.fq,s_R2.fq\n");
+    scene.write("unnamed.csv", "sample,file,mate\nbo,whole,a.fq\n");
+    scene.write("urls.csv", "sample,file,mate\nbo,s3://lab/whole,s3://lab/a.fq\n");
     scene.run("tar -czf s.tgz s_R?.fq; gzip -k s_R1.fq; touch s_R2.fq.gz");
     for words in [
         "s_R1.fq a.fq s_R2.fq",
         "s_R1.fq.gz s_R2.fq.gz",
         "s_R1.fq --from-command 'cat s_R2.fq'",
         "--samples s.csv",
+        "--samples unnamed.csv",
+        "--samples urls.csv",
         "s3://lab/s_R1.fq s3://lab/s_R2.fq",
         "s3://lab/s.tgz",
         "--pipeline show s.tgz",

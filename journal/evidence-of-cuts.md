@@ -1,0 +1,52 @@
+# What shows that an input is only part of itself
+
+- **Problem.** Half of a FASTQ file is a FASTQ file. An independent check got signed results of cut input from pipes, beside a longer mate, beside a contradicting `.md5`, and from a server that stated the true checksum.
+- **Decision.** Where evidence is at hand, compare it. Where the way of reading throws the evidence away, as a pipe does, refuse. One flag settles each doubt.
+- **Status.** Current: [`client/input/doubts`](../crates/nodes/client/src/input/doubts.rs), [`program/observed`](../crates/core/program/src/observed.rs), [`program/checksum_lists`](../crates/core/program/src/checksum_lists.rs), [`notary/http/import/served`](../crates/nodes/notary/src/http/import/served.rs), [`ledger/trusted_pipes`](../crates/core/ledger/src/trusted_pipes.rs).
+
+## Pipes
+
+| Option | Verdict |
+|---|---|
+| Find the writer, and ask how it ended | [Tried](bugs/pipe-cut-between-records.md). It missed a writer behind a filter, and blamed whole input. |
+| Accept a pipe of compressed data | `tool \| gzip` ends well when `tool` fails. |
+| Mark a trusted pipe in its file's name | It would need no new format. But a job that reads the result would not inherit it, and names are no place for assumptions. |
+| **Refuse, and record a submitter's word as [`--assume-sound`](stated-sound.md) is recorded** | Chosen. Datasets and later jobs inherit it. Format 8 cannot record it, so the flag waits for `cluster activate`. |
+
+An uncompressed URL with no size and no stated checksum is a pipe in all but name, and takes the same flag. A side input cannot be a pipe at all. A list of names can, since the receipt shows each file.
+A client of 0.9.0 still pipes with no record. `assay reference` refuses alike, but `origin.json` does not record the flag.
+
+## Mates
+
+A sheet says which files of a k-mer sample are mates. Elsewhere it must be inferred, and no one sign is enough: `lane_1.fq` has no mate, and simulators call every first read alike.
+So two FASTQ files are mates if their first reads share a name, and either their own names differ only in a last `1` and `2`, or those reads are the job's only `/1` and `/2` of that name. An empty file is judged by its name.
+That holds for files, commands, URLs and an archive's first 10,000 members. It wrongly refuses two unequal files called `a_1.fq` and `a_2.fq` whose reads were renumbered from one start.
+It misses mates in two sources of one job, or in two commands of one study, and both mates cut at the same read.
+
+## Checksums
+
+| Where | What is compared | What is not |
+|---|---|---|
+| Beside a local file, or its link's target | `FILE.md5` and `FILE.sha256`, and lists in its folder and the one above | Those beside a URL or a side input, and other algorithms |
+| In an archive | The same, for its members | That every listed file is there. A delivery may have its whole list in each of its archives. |
+| In a reply | MD5 and SHA-256 in the headers of the RFCs, Google, Azure, Amazon and Artifactory | An `ETag`, which need not be an MD5. CRCs. Any checksum of an encoded reply. |
+
+A notary takes the headers of the replies that it gets anyway. A `HEAD` for each file would add half to the requests for small files. So `Content-MD5` counts only for a file that comes in one reply, of up to 4 MiB from a server with ranges.
+Amazon sends its checksums only to a request with a signed header that `object_store` cannot add, so for S3 itself a sheet must state them.
+
+A tar's list may come last, so every member is hashed in both ways. A zip's directory tells whether that is needed.
+
+COSTS
+
+## Zeros
+
+Over 10 KiB of zeros after an archive or compressed data are refused. We also tried to demand that fewer fill a record of some known writer. That refused a sound tar from a script that ends with 10,240 zeros wherever it stands, so it went.
+
+## Where no fix can exist
+
+Two inputs with the same bytes, names and surroundings must get the same answer. So with no mate and no checksum, these pass:
+
+- FASTQ that is cut between records, FASTA or text that is cut anywhere, and compressed data that is cut between members. Each is a whole smaller file, and ordinary programs write it.
+- A plain tar whose last member lay within its last 10 KiB and is zeros. It equals the tar without that member, byte for byte.
+- An error in plain text, in place of a pipeline's plain text.
+- A fault that comes before any checksum is taken, as in the parser's own memory.
