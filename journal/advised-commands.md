@@ -8,7 +8,7 @@
 | No longer advised | Why | In its place |
 |---|---|---|
 | `seqtk seq -Q64 -V` | It exits with 0 on a damaged gzip. 10 of 20 copies gave a wrong root. | No command |
-| "a trimmer" | fastp exits with 0 on a cut gzip. | `cutadapt`, which passes |
+| "a trimmer" | fastp exits with 0 on a cut gzip. | No command. We first advised `cutadapt`, which passed on gzip. An independent check then gave it bgzip that was cut between blocks. |
 | `samtools fastq` alone, for CRAM | It only warns of a missing end marker. | `samtools quickcheck -u` first. The test cuts between containers too. |
 | `samtools fastq`, for SAM | A cut within a line's tags passes. | Convert it, once it is known to be whole |
 | `7z e -so`, `unrar p` | They join members, so a note becomes sequence. | Unpack it |

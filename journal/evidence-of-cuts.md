@@ -19,8 +19,10 @@ A client of 0.9.0 still pipes with no record. `assay reference` refuses alike, b
 ## Mates
 
 A sheet says which files of a k-mer sample are mates. Elsewhere it must be inferred, and no one sign is enough: `lane_1.fq` has no mate, and simulators call every first read alike.
-So two FASTQ files are mates if their first reads share a name, and either their own names differ only in a last `1` and `2`, or those reads are the job's only `/1` and `/2` of that name. An empty file is judged by its name.
-That holds for files, commands, URLs and an archive's first 10,000 members. It wrongly refuses two unequal files called `a_1.fq` and `a_2.fq` whose reads were renumbered from one start.
+So their first reads must share a name, and that must be no accident: the reads are marked 1 and 2, or the name is an instrument's or SRA's, or the files are called `R1` and `R2`. An empty file is judged by its name.
+That holds for files, commands, URLs and an archive's first 10,000 members.
+
+Our first rule took any `_1` and `_2` with one first name for mates, and no other unmarked files. An independent check showed both errors: it refused two simulated replicates, and missed the names that Trimmomatic and Trim Galore give.
 It misses mates in two sources of one job, or in two commands of one study, and both mates cut at the same read.
 
 ## Checksums

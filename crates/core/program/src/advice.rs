@@ -40,7 +40,6 @@ table! {
     UTF_32 = "iconv -f UTF-32 -t UTF-8 FILE";
     CARRIAGE_RETURNS = "perl -pe 'tr/\\r/\\n/' FILE";
     CRAM = "samtools fastq FILE" after "samtools quickcheck -u FILE";
-    TRIMMER = "cutadapt -a ADAPTER FILE";
     DOWNLOAD = "curl -fsSL URL";
     DOWNLOAD_WITH_COOKIES = "curl -fsSL --cookie \"\" URL";
 }

@@ -7,7 +7,7 @@ use std::{
 
 use md5::{Digest, Md5};
 
-use crate::{PartialSha256, StatedChecksum};
+use crate::{PartialSha256, StatedChecksum, stem_and_ending};
 
 /// A file of checksums, as `md5sum`, `sha256sum`, BSD's `md5` or a spreadsheet writes them.
 pub struct ChecksumList {
@@ -51,24 +51,40 @@ impl ChecksumList {
         &self.path
     }
 
-    /// The files that it speaks of, each with its checksum. A list is often made in another place than it ends up in. So a path that
-    /// leads to nothing that `exists` is taken for the file of that name beside the list, unless the list has two of that name.
-    pub fn files(&self, exists: impl Fn(&Path) -> bool) -> impl Iterator<Item = (PathBuf, &StatedChecksum)> {
+    /// The files that it speaks of, of those that `exist`, each with its checksum.
+    ///
+    /// A list is often made in another place than it ends up in. So a path stands for the longest end of it that leads from the list's
+    /// folder to a file, unless another path of the list would stand for that file too.
+    pub fn files(&self, exists: impl Fn(&Path) -> bool) -> Vec<(PathBuf, &StatedChecksum)> {
         let folder = self.path.parent().unwrap_or(Path::new(""));
-        let mut namesakes = BTreeMap::<_, usize>::new();
-        for (name, _) in &self.entries {
-            *namesakes.entry(Path::new(name).file_name()).or_default() += 1;
+        let find = |name: &str| {
+            let parts = Vec::from_iter(name.split('/').filter(|part| !["", "."].contains(part)));
+            let ends = (0..parts.len()).map(|left_out| (left_out, folder.join(parts[left_out..].join("/"))));
+            let mut ends = ends.map(|(left_out, path)| (left_out, Self::plain_path(&path)));
+            ends.find(|(_, path)| exists(path))
+                .or_else(|| Some((0, self.own_file(name).filter(|it| exists(it))?)))
+        };
+        let mut by_file = BTreeMap::<_, Vec<_>>::new();
+        for (name, stated) in &self.entries {
+            if let Some((left_out, file)) = find(name) {
+                by_file.entry(file).or_default().push((left_out, name, stated));
+            }
         }
-        self.entries.iter().filter_map(move |(name, stated)| {
-            let (listed, file_name) = (Path::new(name), Path::new(name).file_name());
-            let path = Self::plain_path(&folder.join(listed));
-            let path = match name.as_str() {
-                "" | "-" => (self.entries.len() == 1).then(|| self.path.with_extension(""))?,
-                _ if !name.contains('/') || listed.is_relative() && exists(&path) => path,
-                _ => (namesakes[&file_name] == 1).then_some(folder.join(file_name?))?,
-            };
-            Some((Self::plain_path(&path), stated))
-        })
+        let mut files = Vec::new();
+        for (file, entries) in by_file {
+            let is_plain = entries.iter().all(|&(_, name, _)| name == entries[0].1);
+            let meant = entries.iter().filter(|&&(left_out, ..)| is_plain || left_out == 0);
+            files.extend(meant.map(|&(.., stated)| (file.clone(), stated)));
+        }
+        files
+    }
+
+    /// A `FILE.md5` of one line speaks of `FILE`, though both were renamed, unless the checksum was taken in another compression.
+    fn own_file(&self, name: &str) -> Option<PathBuf> {
+        let file = Self::plain_path(&self.path.with_extension(""));
+        let is_packed_alike =
+            ["", "-"].contains(&name) || stem_and_ending(name).1 == stem_and_ending(file.to_str()?).1;
+        (self.entries.len() == 1 && is_packed_alike).then_some(file)
     }
 
     /// A path as [`files`](Self::files) spells it, with no `./`.
@@ -129,7 +145,11 @@ fn a_list_is_read_as_each_common_tool_writes_it() {
     let files = |path: &str, text: &str| {
         let list = ChecksumList::parse(path.as_ref(), text.replace('#', md5).as_bytes());
         Vec::from_iter(
-            list.files(|path| path.ends_with("raw/a b.fq")).map(|(path, _)| path.display().to_string()),
+            list.files(|path| {
+                ["run/raw/a b.fq", "run/a b.fq", "run/a.fq", "a"].map(Path::new).contains(&path)
+            })
+            .into_iter()
+            .map(|(path, _)| path.display().to_string()),
         )
     };
     for line in [
@@ -145,7 +165,11 @@ fn a_list_is_read_as_each_common_tool_writes_it() {
         assert_eq!(files("./run/MD5.txt", line), ["run/a b.fq"], "{line}");
     }
     assert_eq!(files("run/a.fq.md5", "#\n"), ["run/a.fq"]);
-    assert_eq!(files("run/MD5SUMS", "#  raw/a b.fq"), ["run/raw/a b.fq"]);
+    assert_eq!(files("run/a.fq.md5", "#  renamed.fq"), ["run/a.fq"]);
+    assert_eq!(files("run/a.fq.md5", "#  a.fq.gz"), [""; 0]);
+    for line in ["#  raw/a b.fq", "#  run/raw/a b.fq", "#  /elsewhere/run/raw/a b.fq"] {
+        assert_eq!(files("run/MD5SUMS", line), ["run/raw/a b.fq"]);
+    }
     for (path, text) in
         [("MD5SUMS", "#  x/a\n#  y/a"), ("md5.txt.old", "#  a"), ("a.sha256", "#  a"), ("a.xxh", "#  a")]
     {

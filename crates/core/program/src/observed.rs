@@ -16,12 +16,12 @@ const FILES_MAX: usize = 10_000;
 pub struct Observed {
     /// The first reason why it may not be what was meant, with its name in front.
     pub doubt: Option<String>,
-    /// Itself, or each of its members, if that is FASTQ or empty.
-    files: Vec<FastqFile>,
+    /// Itself, or each of its members, if it is FASTA or FASTQ.
+    files: Vec<FileOfReads>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct FastqFile {
+struct FileOfReads {
     name: String,
     reads: u64,
     first: Option<FirstRead>,
@@ -34,6 +34,8 @@ pub(crate) struct FirstRead {
     name: u64,
     /// Which of the two it is, if it says so.
     side: Option<Side>,
+    /// Whether an instrument or an archive gave it that name, so that no other sample has it. Simulators call every first read alike.
+    is_unique: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,21 +55,38 @@ impl Side {
 }
 
 impl FirstRead {
-    pub fn of(header: &[u8]) -> Self {
-        let mut words = header.split(u8::is_ascii_whitespace);
-        let side = words.clone().find_map(|word| match *word {
+    /// `None` for FASTA that shows no sign of being reads, since related assemblies have contigs of one name.
+    pub fn of(header: &[u8]) -> Option<Self> {
+        let mut words = header.get(1..)?.split(u8::is_ascii_whitespace);
+        let mut side = words.clone().find_map(|word| match *word {
             [.., b'/', digit] | [digit, b':', b'N' | b'Y', b':', ..] => Side::of(digit),
             _ => None,
         });
-        let ([name @ .., b'/', b'1' | b'2'] | name) = words.next().unwrap_or_default();
-        Self { name: XxHash3_128::oneshot(name) as u64, side }
+        let name = words.next()?;
+        let mut name = name.strip_suffix(b"/1").or(name.strip_suffix(b"/2")).unwrap_or(name);
+        let is_of_sra = matches!(name, [b'S' | b'E' | b'D', b'R', b'R', b'0'..=b'9', ..]);
+        // `fastq-dump -I` puts the side after the run's name and the read's number.
+        if let [shared @ .., b'.', digit] = name
+            && is_of_sra
+            && shared.contains(&b'.')
+        {
+            (name, side) = (shared, Side::of(*digit));
+        }
+        let numbers = name.split(|letter| !letter.is_ascii_digit()).filter(|run| !run.is_empty()).count();
+        let (is_fastq, is_of_instrument) = (header[0] == b'@', numbers >= 4 && name.len() >= 16);
+        let is_unique = is_of_sra || is_fastq && is_of_instrument;
+        (is_fastq || is_unique || side.is_some()).then(|| Self {
+            name: XxHash3_128::oneshot(name) as u64,
+            side,
+            is_unique,
+        })
     }
 }
 
 impl Observed {
-    /// For a file of FASTQ or a slice of one. Only the first slice has the `first` read.
-    pub(crate) fn of_fastq(name: &str, reads: u64, first: Option<FirstRead>) -> Self {
-        Self { doubt: None, files: vec![FastqFile { name: name.into(), reads, first }] }
+    /// For a file or a slice of one. Only the first slice has the `first` read.
+    pub(crate) fn of_reads(name: &str, reads: u64, first: Option<FirstRead>) -> Self {
+        Self { doubt: None, files: vec![FileOfReads { name: name.into(), reads, first }] }
     }
 
     /// Adds what was seen in another slice of the file, or another member of the archive.
@@ -88,8 +107,8 @@ impl Observed {
 
     /// Two files of mates that have unequal numbers of reads, each with its number.
     ///
-    /// A file's name proves nothing, since `lane_1.fq` has no mate. Nor does a read's, since simulators call every first read alike.
-    /// So their first reads must share a name, and either the files' names must pair up, or those reads be the only `/1` and `/2`.
+    /// A file's name proves nothing, since `lane_1.fq` has no mate. So their first reads must share a name, and something must show that
+    /// this is no accident.
     pub fn unequal_mates<'a>(all: impl Iterator<Item = &'a Self>) -> Option<[(&'a str, u64); 2]> {
         let (mut by_file_name, mut by_read_name) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -97,26 +116,43 @@ impl Observed {
             if let Some((shared, side)) = split_at_side(&file.name) {
                 by_file_name.entry(shared).or_default().push((side, file));
             }
-            if let Some(FirstRead { name, side: Some(side) }) = file.first {
-                by_read_name.entry(name).or_default().push((side, file));
+            if let Some(first) = file.first {
+                by_read_name.entry(first.name).or_default().push(file);
             }
         }
-        let groups = by_file_name.into_values().chain(by_read_name.into_values());
-        groups.into_iter().find_map(|mut group| {
+        let named_alike = by_file_name.into_iter().filter_map(|([start, _], mut group)| {
             group.sort_by_key(|&(side, _)| side);
             let [(Side::First, one), (Side::Second, other)] = group[..] else { return None };
-            let fits = |read: FirstRead, side| read.side.is_none_or(|said| said == side);
-            let are_mates = match (one.first, other.first) {
-                (Some(one), Some(other)) => {
-                    one.name == other.name && (one.side.is_none() || one.side != other.side)
-                }
-                // An empty file has only its name.
-                (Some(read), None) => other.reads == 0 && fits(read, Side::First),
-                (None, Some(read)) => one.reads == 0 && fits(read, Side::Second),
-                (None, None) => false,
-            };
-            (are_mates && one.reads != other.reads).then(|| [one, other].map(|it| (&*it.name, it.reads)))
-        })
+            let is_named_as_mate = start.ends_with('R');
+            let are_mates = one.begins_as_mate_of(other, is_named_as_mate)
+                || one.is_empty_mate_of(other, is_named_as_mate)
+                || other.is_empty_mate_of(one, is_named_as_mate);
+            are_mates.then_some([one, other])
+        });
+        let begun_alike = by_read_name.into_values().filter_map(|group| <[_; 2]>::try_from(group).ok());
+        let mut pairs =
+            named_alike.chain(begun_alike.filter(|[one, other]| one.begins_as_mate_of(other, false)));
+        Some(pairs.find(|[one, other]| one.reads != other.reads)?.map(|file| (&*file.name, file.reads)))
+    }
+}
+
+impl FileOfReads {
+    fn begins_as_mate_of(&self, other: &Self, is_named_as_mate: bool) -> bool {
+        let (Some(one), Some(other)) = (self.first, other.first) else { return false };
+        one.name == other.name
+            && match one.side.zip(other.side) {
+                Some((one, other)) => one != other,
+                None => one.is_unique || is_named_as_mate,
+            }
+    }
+
+    /// An empty file has only its name. A trimmer's two files of the reads that have lost their mates are often unequal, or empty.
+    fn is_empty_mate_of(&self, other: &Self, is_named_as_mate: bool) -> bool {
+        let (name, Some(read)) = (self.name.to_ascii_lowercase(), other.first) else { return false };
+        let name = name.rsplit('/').next().unwrap_or_default();
+        self.reads == 0
+            && (is_named_as_mate || read.is_unique && read.side.is_none())
+            && !["unpair", "single", "orphan"].iter().any(|word| name.contains(word))
     }
 }
 
@@ -135,8 +171,8 @@ fn split_at_side(name: &str) -> Option<([&str; 2], Side)> {
 fn only_files_that_are_mates_must_have_as_many_reads() {
     let are_unequal_mates = |files: &[(&str, &str)]| {
         let observe = |(reads, (name, header)): (u64, &(&str, &str))| match header.is_empty() {
-            true => Observed::of_fastq(name, 0, None),
-            false => Observed::of_fastq(name, reads, Some(FirstRead::of(header.as_bytes()))),
+            true => Observed::of_reads(name, 0, None),
+            false => Observed::of_reads(name, reads, FirstRead::of(header.as_bytes())),
         };
         Observed::unequal_mates(Vec::from_iter((1..).zip(files).map(observe)).iter()).is_some()
     };
@@ -144,7 +180,11 @@ fn only_files_that_are_mates_must_have_as_many_reads() {
         [("s_S1_L001_R1_001.fq.gz", "@M:1 1:N:0:AC"), ("s_S1_L001_R2_001.fq.gz", "@M:1 2:N:0:AC")],
         [("ena/SRR7_2.fastq", "@SRR7.1 1 length=9"), ("ena/SRR7_1.fastq", "@SRR7.1 1 length=9")],
         [("forward", "@a/1"), ("reverse", "@a/2")],
-        [("x.tar(s_1_1_sequence.txt)", "@a"), ("x.tar(s_1_2_sequence.txt)", "@a")],
+        [("s_1P.fq", "@EAS139:6:73:941:1973"), ("s_2P.fq.gz", "@EAS139:6:73:941:1973")],
+        [("a", "@SRR7.1.1 1"), ("b", "@SRR7.1.2 1")],
+        [("a.fa", ">a/1"), ("b.fa", ">a/2")],
+        [("x.tar(s_R1.fq)", "@r0"), ("x.tar(s_R2.fq)", "@r0")],
+        [("SRR7_1.fq", ""), ("SRR7_2.fq", "@SRR7.1")],
         [("s_R1.fq", "@a/1"), ("s_R2.fq", "")],
     ] {
         assert!(are_unequal_mates(&mates), "{mates:?}");
@@ -153,7 +193,9 @@ fn only_files_that_are_mates_must_have_as_many_reads() {
         &[("lane_1.fq", "@M:1:9 1:N:0:AC"), ("lane_2.fq", "@M:2:9 1:N:0:AC")][..],
         &[("run_1.fq", "@r0/1"), ("run_2.fq", "@r0/1")],
         &[("a_1_R1.fq", "@r0"), ("a_2_R1.fq", "@r0")],
-        &[("sample1.fq", "@r0"), ("sample2.fq", "@r0")],
+        &[("rep_1.fq", "@r0"), ("rep_2.fq", "@r0")],
+        &[("s_R1.fa", ">NODE_1_length_9_cov_7.1"), ("s_R2.fa", ">NODE_1_length_9_cov_7.1")],
+        &[("s_R1_unpaired.fq", "@a/1"), ("s_R2_unpaired.fq", "")],
         &[("run_1/a.fq", "@r0"), ("run_2/a.fq", "@r0")],
         &[("unpaired_1.fq", "@a/1"), ("unpaired_2.fq", "@b/2")],
         &[("part_1.fq", ""), ("part_2.fq", "@a/1")],

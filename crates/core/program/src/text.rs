@@ -114,13 +114,11 @@ impl<R: Records> Parser<'_, R> {
         }
         let (first, reads) = match (self.skip_blank_lines(unexpected)?, only) {
             (None, _) => (None, 0),
-            (Some(b'>'), None | Some(SequenceFormat::Fasta)) => {
-                return Ok((self.fasta()?, Observed::default()));
-            }
+            (Some(b'>'), None | Some(SequenceFormat::Fasta)) => (self.first_read(), self.fasta()?),
             (Some(b'@'), None | Some(SequenceFormat::Fastq)) => (self.first_read(), self.fastq()?),
             (Some(_), _) => return Err(self.malformed(self.line, unexpected)),
         };
-        Ok((reads, Observed::of_fastq(&self.contents.file.name, reads, first)))
+        Ok((reads, Observed::of_reads(&self.contents.file.name, reads, first)))
     }
 
     /// Call it at the first header. The first buffer has at least 512 bytes of the text.
@@ -128,7 +126,7 @@ impl<R: Records> Parser<'_, R> {
         let is_first = self.contents.is_first();
         let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
         let head = &buffer[..buffer.len().min(archive::Archive::HEAD_BYTES)];
-        is_first.then(|| FirstRead::of(&head[..memchr(b'\n', head).unwrap_or(head.len())]))
+        FirstRead::of(&head[..memchr(b'\n', head).unwrap_or(head.len())]).filter(|_| is_first)
     }
 
     /// Names the files that would otherwise be taken for malformed FASTQ.

@@ -56,3 +56,8 @@ fn nested_passes_on_small_notaries() {
 fn restore_shows_anonymous_volunteer() {
     expect_failure("restore-shows-anonymous-volunteer", "sees the hidden name");
 }
+
+#[test]
+fn mates_in_two_sources() {
+    expect_failure("mates-in-two-sources", "the cut mate was counted");
+}

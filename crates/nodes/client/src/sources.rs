@@ -132,10 +132,10 @@ impl Client {
             progress,
         };
         let ((parts, inputs), _) = work.during(uploader.save_input(input, program, cutting, options)).await?;
-        input.check_read(&inputs)?;
         if !options.allow_repeats {
             FilesRead::default().check_upload(upload, input.files, &inputs)?;
         }
+        input.check_read(&inputs)?;
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         ensure!(
             !inputs.iter().zip(input.sizes()).any(|(read, bytes)| bytes.is_none() && read.records == 0),

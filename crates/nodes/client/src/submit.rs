@@ -362,10 +362,10 @@ impl Client {
             }
             None => (saving.await?, None),
         };
-        input.check_read(&inputs)?;
         if !options.allow_repeats {
             read.check_upload(upload, input.files, &inputs)?;
         }
+        input.check_read(&inputs)?;
         let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(&upload.draft.program.name, inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);

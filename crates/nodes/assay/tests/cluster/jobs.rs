@@ -15,6 +15,7 @@ fn the_vectors_come_out_byte_for_byte() {
         let expected = |file: &str| fs::read_to_string(vector.join(file)).unwrap();
         let mut args: Vec<_> = expected("params").split_whitespace().map(Into::into).collect();
         let is_input = |path: &Path| path.file_name().unwrap().to_string_lossy().starts_with("reads");
+        args.push("--as-is".into());
         args.extend(files_in(&vector).into_iter().filter(|path| is_input(path)));
 
         let job = cluster.submit(&args).unwrap();

@@ -195,11 +195,11 @@ impl Reference {
         };
         bar.finish_and_clear();
         let (root, inputs) = outcome?;
-        self.commands.waivers.check_read(&inputs, [])?;
         if !self.repeats.allow_repeats {
             let program = if user.is_some() { assay_sandbox::NAME } else { assay_tidewater::NAME };
             FilesRead::default().check(program, local, &inputs)?;
         }
+        self.commands.waivers.check_read(&inputs, [])?;
         // The result's own files do not record this, and a merge must know it.
         if user.is_none() {
             let ancestry = Ancestry::counted(params).of_files(inputs);

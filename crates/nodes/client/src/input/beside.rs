@@ -66,7 +66,7 @@ fn read(lists: impl Iterator<Item = PathBuf>) -> Statements {
             ChecksumList::parse(&path, &fs::read(&path).unwrap_or_default()),
             shown_name(&path.to_string_lossy()),
         );
-        for (file, stated) in list.files(Path::exists) {
+        for (file, stated) in list.files(Path::is_file) {
             statements.entry(file).or_default().push((name.clone(), stated.clone()));
         }
     }

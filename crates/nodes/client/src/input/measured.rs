@@ -90,7 +90,11 @@ impl<'a> MeasuredInput<'a> {
     /// Refuses what is in doubt once each file has been `read`.
     pub fn check_read(&self, read: &[InputSummary]) -> anyhow::Result<()> {
         let InputSource { waivers, mates, .. } = self.source;
-        let names = self.files.iter().map(|local| &*local.file.name).chain(self.remote_files().map(|file| file.url.expose()));
+        let names = self
+            .files
+            .iter()
+            .map(|local| &*local.file.name)
+            .chain(self.remote_files().map(|file| file.url.expose()));
         let by_name = BTreeMap::from_iter(names.map(Path::new).zip(read));
         let pairs =
             mates.iter().filter_map(|[file, mate]| Some([*by_name.get(&**file)?, *by_name.get(&**mate)?]));

@@ -40,7 +40,6 @@ fn recipes(advice: Advice) -> (&'static [&'static str], Damage) {
         advice::UTF_32 => (&["iconv -t UTF-32 < a"], Cuts),
         advice::CARRIAGE_RETURNS => (&["tr '\\n' '\\r' < a"], Cuts),
         advice::CRAM => (&["samtools import -0 a -O cram,seqs_per_slice=100"], CutsAndFlips),
-        advice::TRIMMER => (&["gzip < a"], CutsAndFlips),
         advice::DOWNLOAD | advice::DOWNLOAD_WITH_COOKIES => (&["cat a"], Replies),
         _ => panic!("`{}` is advised, so say here how its files are made", advice.command),
     }
@@ -122,7 +121,7 @@ fn no_advised_command_makes_a_result_of_a_damaged_file() {
             for (number, copy) in copies.into_iter().enumerate() {
                 fs::write(dir.path().join("FILE"), &copy).unwrap();
                 let url = if damage == Damage::Replies { served(copy) } else { String::new() };
-                let command = advice.command.replace("URL", &url).replace("ADAPTER", "'AGATCGGAAGAGC;o=13'");
+                let command = advice.command.replace("URL", &url);
                 let is_checked = advice.check.is_none_or(|check| shell(check).is_ok());
                 let found = is_checked.then(|| root(&["--from-command", &command])).flatten();
                 assert!(
