@@ -51,4 +51,15 @@ A deletion of a sample's job is overtaken by any later order about its study. No
 
 ## Cost
 
-COST
+- A sheet takes two entries in the log, and not one. Each file takes about 200 bytes of its submitter's room in the ledger.
+- Each URL is looked up once more, and one whose `ETag` has changed, or that has none, is downloaded to be compared.
+- Keys have changed, so what release 0.9.0 had uploaded for a sheet that never ended is sent again. Until format 9 is active, this release's client takes no sheet for a study.
+
+## Wrong guesses
+
+[An independent model](../tests/known-bugs/study-model) of a study found each of these within minutes.
+
+- **That a job with as many files as were asked for has those files.** One can be overwritten between the check and the upload.
+- **That a sample which reads a dataset keeps all its files.** The dataset may be an earlier one, and the rest be sent again.
+- **That a job's key ties it to its study for good.** The key goes with the result, and the kept reads stay.
+- **That a pool need only cover the newest version.** A killed sheet makes none, so its samples were left out where Ctrl-C had them refuse the pool.
