@@ -40,6 +40,8 @@ Other costs:
 
 ## What stays
 
+The first three held until 0.10.0, which [replaced them](shared-reads.md).
+
 - Distinct files with equal bytes still count, with a warning. Two tasks of an earlier job may well write the same output.
 - If two files have no kind of hash in common, an equal name, size and number of records stand for one. Otherwise an old dataset without checksums would lose its only guard.
 - If either of two files has no fingerprint, `a.fq` and `a.fq.gz` with as many records are one. We first deleted this guess everywhere, which was [a regression](bugs/unfingerprinted-copy-counts-twice.md).

@@ -15,9 +15,12 @@ FASTQ does not name its encoding, and the two overlap. A guess from the first 10
 | Both encodings mask the same bases | It does not matter. |
 | Anything else | Refused, with the range in each encoding. |
 
-A Phred+64 file that was joined to a newer one would pass by the first row, and 0.5.0 refused it if it came first. So 100,000 qualities in a row whose best is typical of Phred+64 are refused wherever they stand.
-If they have no `B`, one read elsewhere excuses them, if it has both a telling letter and one that high. We first demanded a `B`, and an independent check then passed trimmed reads by.
-A shorter or less typical stretch passes, and so may one that a slice's end cuts in two, or trimmed reads that were joined to PacBio's. Nothing tells those from very good reads.
+A Phred+64 file that was joined to a newer one would pass by the first row, and 0.5.0 refused it if it came first. So the reads that may each be Phred+64 are also judged together, wherever they stand,
+once one of them has a best letter that is typical of it. One read elsewhere excuses them, if it has both a telling letter and one that high. Nothing excuses 100,000 qualities in a row that have a `B`.
+We first demanded a `B`, and an independent check then passed trimmed reads by. We then demanded 100,000 in a row, and the next check [passed 900 reads by](bugs/phred-64-reads-among-others-go-unmasked.md).
+
+Lone poor reads still pass, and so do trimmed reads that were joined to PacBio's. Nothing tells those from good reads. That check also made a file in which each *base* has either encoding.
+It passes, and must: its reads have both low and high letters, as valid Phred+33 from a merger of mates has.
 
 ## Options
 

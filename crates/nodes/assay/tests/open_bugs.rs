@@ -61,3 +61,13 @@ fn restore_shows_anonymous_volunteer() {
 fn mates_in_two_sources() {
     expect_failure("mates-in-two-sources", "the cut mate was counted");
 }
+
+#[test]
+fn renamed_fasta_counts_twice() {
+    expect_failure("renamed-fasta-counts-twice", "counted twice");
+}
+
+#[test]
+fn mixed_quality_study_cannot_be_pooled() {
+    expect_failure("mixed-quality-study-cannot-be-pooled", "cannot be pooled");
+}

@@ -78,8 +78,9 @@ impl Sampler {
 
 #[inline(always)]
 fn varies(qualities: &[u8]) -> bool {
-    let changes = qualities.iter().zip(&qualities[1..]).map(|(one, next)| u8::from(one != next));
-    usize::from(changes.sum::<u8>()) >= QUALITY_CHANGES_MIN
+    let (ones, nexts) = (&qualities[..qualities.len() - 1], &qualities[1..]);
+    // A file of one quality has every read come here.
+    ones != nexts && ones.iter().zip(nexts).filter(|(one, next)| one != next).count() >= QUALITY_CHANGES_MIN
 }
 
 /// The least hash of a k-mer on the strand that was read. One of fewer than three letters, such as a tail of G, does not count.
