@@ -71,3 +71,33 @@ fn renamed_fasta_counts_twice() {
 fn mixed_quality_study_cannot_be_pooled() {
     expect_failure("mixed-quality-study-cannot-be-pooled", "cannot be pooled");
 }
+
+#[test]
+fn old_image_starts_second_grid() {
+    expect_failure("old-image-starts-second-grid", "acknowledged jobs are lost");
+}
+
+#[test]
+fn snapshots_forget_job() {
+    expect_failure("snapshots-forget-job", "new jobs are taken");
+}
+
+#[test]
+fn restore_forgets_later_job() {
+    expect_failure("restore-forgets-later-job", "there is no job");
+}
+
+#[test]
+fn plain_copies_lose_job() {
+    expect_failure("plain-copies-lose-job", "cannot be fetched or run again");
+}
+
+#[test]
+fn complete_backup_has_one_copy() {
+    expect_failure("complete-backup-has-one-copy", "the result is lost");
+}
+
+#[test]
+fn replaced_disk_had_last_good_copy() {
+    expect_failure("replaced-disk-had-last-good-copy", "DATA IS LOST");
+}
