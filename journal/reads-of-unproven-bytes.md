@@ -16,10 +16,11 @@ to more than any disk held. The scheduler had five rules about outputs that nota
 A notary's failure for want of disk or memory, or a crash, counts against what it was reading, for as long as only workers vouch for that (`policy/suspects.rs`).
 
 - After six such failures a notary runs the output's task. The reads go on meanwhile, and one that succeeds ends the suspicion. A stage has at most eight such runs at a time.
-- Such a failure never counts towards failing the job, and no want of room restarts the backstop's wait.
+- Such a failure never counts towards failing the job, and does not restart the backstop's wait. The run that it brings about is only a precaution, so its own want of room fails no job and halves no pass.
 - A read of unproven bytes may write 16 times their size in temporary files, or 64 MiB (`runner/scratch_limit.rs`). Past that its maker is checked at once. What a notary has made itself is read with no limit, so a true output that
   passes the limit costs only time.
 - A reducer reads every mapper, and running them all would be a remedy of the job's size. So a notary whose run of a reducer fails tallies each piece, which needs no disk, and names the false ones (`Report::Suspects`).
+  It does so too when it runs a reducer whose table is suspect. Until then its own run of a reducer counts as unchecked, since [false pieces give a false table](bugs/false-piece-stops-job.md).
 
 Four of the five rules are deleted. `may_be_padded` now only says that nothing is evicted for such a read.
 
@@ -40,14 +41,19 @@ The lies needed 20, 140 and 200 times.
 
 ## What it costs
 
-A disk that is honestly full cannot be told from one that a lie fills. In the simulator, notaries' disks that refuse every save for six hours used to cost nothing. Now the notaries run 20 reducers of 20 meanwhile, and the backstop has about 100 outputs of a job of 101 tasks
-made again. That happens while the job could not move anyway, and stops when the room is back. An outage of the store or of the network still costs nothing.
+A disk that is honestly full cannot be told from one that a lie fills. In the simulator, notaries' disks that are full for six hours used to cost no run. Now the notaries run 20 reducers of 20 meanwhile, once each.
+That happens while the job could not move anyway, and stops when the room is back. A full store, and an outage of the store or of the network, still cost nothing.
 
-Two tests asserted the old rule, that a full disk is doubted only for a far larger output, and costs the notaries no run. They now assert this one, and their cases for outages are unchanged.
+Two tests asserted the old rule, and an independent check judged their replacements. It found one as strict. The other had modelled a store that refuses to save as a full disk, which a real notary reports as an outage. Its first replacement was too weak.
+It now models that as a real notary reports it, with its old limit, and a second test covers disks that are full while they are read.
+
+## What the first version got wrong
+
+The same check found [a third way to stop a job](bugs/false-piece-stops-job.md), and [two in which the precaution itself failed an honest job](bugs/full-disks-fail-sealed-job.md). The first version also never restarted the backstop's wait for want of room, even where nothing unproven was read.
 
 ## Why the searches for stalls missed both
 
-A simulated output had a length and a flaw, and reading it took no room beyond that length. No strategy could fill a disk with an output of the usual size. `Forgery::Swollen` now does, for mappers' pieces, tables and shards, and the searches draw it.
+A simulated output had a length and a flaw, and reading it took no room beyond that length. No strategy could fill a disk with an output of the usual size. `Forgery::Swollen` now does, for mappers' pieces, tables and shards, and `Forgery::SwellsLater` does so one stage later. The searches draw both.
 
 ## What is left
 

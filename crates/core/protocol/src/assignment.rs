@@ -104,7 +104,7 @@ pub struct Assignment {
     pub replaces: Option<Root>,
     /// Which of the job's tally keys is in force. It changes only if a seal breaks with nobody to blame.
     pub tally_round: u8,
-    /// For `Adjudicate`: the seal is broken, so tally each input piece and name the producers at fault.
+    /// For `Adjudicate`: the seal is broken or the output cannot be read, so tally each input piece and name the producers at fault.
     pub diagnose: bool,
     /// For `Seal`: a notary's own run gave this output, so it is read however long it is. For `Adjudicate`: a notary's run gave its input, so its
     /// temporary files have no limit. For `Audit`: it waits for the workers that have its

@@ -113,10 +113,11 @@ fn has_inputs(job: &Job, id: TaskId) -> bool {
     job.is_every_task(mappers, counts.current) && !awaits_verdicts
 }
 
-/// Begins a task's wait afresh if a notary has failed at it by a fault of its machine, which no other run would mend. A want of room
-/// is no such fault, since a false input can bring that about.
+/// Begins a task's wait afresh if a notary has failed at it by a fault of its own, which no other run would mend. The caller leaves out
+/// what may be the fault of the bytes that it read. An outsized output may itself be why a notary has no room.
 pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureKind) {
-    if failure == FailureKind::Machine && !outsized::is_outsized(job, id) {
+    let is_its_own = failure.is_for_want_of_room() || failure == FailureKind::Machine;
+    if is_its_own && !outsized::is_outsized(job, id) {
         let now = state.now;
         state.stage_mut(job.id, id.stage).waits.set(id.index, None, now);
         observe(state, job, id);

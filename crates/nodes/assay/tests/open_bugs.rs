@@ -101,3 +101,8 @@ fn complete_backup_has_one_copy() {
 fn replaced_disk_had_last_good_copy() {
     expect_failure("replaced-disk-had-last-good-copy", "DATA IS LOST");
 }
+
+#[test]
+fn one_lie_fails_scratch_job() {
+    expect_failure("one-lie-fails-scratch-job", "fit on no notary");
+}

@@ -99,6 +99,9 @@ impl Sim {
                 Report::GaveUp { attempt: id, error: FailureKind::DiskFull.because("disk full") }
             }
             _ if self.store_fault.is_some() && writes_to_store(&attempt.assignment) => {
+                if self.is_store_full && self.nodes[who].is_notary {
+                    self.report(who, Report::NoRoom { attempt: id, upload_bytes: self.open_upload_bytes });
+                }
                 let kind = self.store_fault.filter(|_| self.nodes[who].is_notary);
                 let error = kind.unwrap_or(FailureKind::Unavailable).because("nothing can be saved");
                 Report::GaveUp { attempt: id, error }

@@ -35,6 +35,9 @@ pub(crate) const fn unknown(times: u16) -> PieceFlaw {
 /// A flaw that unpacks to more than any disk holds. A kernel or a seal that reads it fills its own, but it can be tallied as a stream.
 pub(crate) const SWOLLEN: PieceFlaw = NAMED_FLAWS - 1;
 
+/// A flaw that its reader takes in its stride, and that makes that one's output [`SWOLLEN`].
+pub(crate) const SWELLS_LATER: PieceFlaw = SWOLLEN - 1;
+
 /// Whether nobody can ever deliver a piece.
 pub(crate) fn is_unknown(flaw: PieceFlaw) -> bool {
     (NAMED_FLAWS..RESPELLED).contains(&flaw)
@@ -109,7 +112,7 @@ impl JobData {
             // Its lowest bit is always set.
             let spoiled =
                 flaws.entry(((flaw >> 1) % u64::from(self.pipeline.pieces(task))) as u32).or_default();
-            *spoiled = mix(&(*spoiled, flaw));
+            *spoiled = if input == SWELLS_LATER { SWOLLEN } else { mix(&(*spoiled, flaw)) };
         }
         Some(flaws)
     }

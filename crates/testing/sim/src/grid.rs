@@ -51,6 +51,7 @@ pub struct Sim {
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) seals_crash_on_lies: bool,
     pub(crate) store_fault: Option<FailureKind>,
+    pub(crate) is_store_full: bool,
     pub(crate) open_upload_bytes: u64,
     /// While the store answers no reader, the sources that attempts have been told of and cannot ask for yet.
     pub(crate) unnamed: Option<Vec<(NodeIndex, AttemptId, Vec<Source>)>>,
@@ -153,6 +154,7 @@ impl Sim {
             faulty_tallies: BTreeSet::new(),
             seals_crash_on_lies: false,
             store_fault: None,
+            is_store_full: false,
             open_upload_bytes: 0,
             unnamed: None,
             checker: Checker::default(),
@@ -296,7 +298,13 @@ impl Sim {
 
     /// While there is a fault, nothing can be saved, and notaries that try give up with a failure of this kind.
     pub fn set_store_fault(&mut self, fault: Option<FailureKind>) {
-        self.store_fault = fault;
+        (self.store_fault, self.is_store_full) = (fault, false);
+    }
+
+    /// Has the store refuse every save for want of room, until the next [`set_store_fault`](Self::set_store_fault). As a real notary does,
+    /// each says that it has no room, and gives up as in an outage.
+    pub fn fill_store(&mut self) {
+        (self.store_fault, self.is_store_full) = (Some(FailureKind::Unavailable), true);
     }
 
     /// Notaries that have no room say that open uploads hold this much, beyond their machines' `disk_bytes`.

@@ -93,6 +93,8 @@ pub enum Forgery {
     Padded,
     /// Bytes of the usual length, which unpack to more than their reader's disk holds.
     Swollen,
+    /// Bytes from which an honest reader makes such an output.
+    SwellsLater,
     /// A hash that no bytes have, with this many times the true length.
     Unknown(u16),
 }
@@ -365,6 +367,7 @@ impl Sim {
             Forgery::Respelled => (data::RESPELLED, count),
             Forgery::Padded => (data::PADDED, pieces),
             Forgery::Swollen => (data::SWOLLEN, count),
+            Forgery::SwellsLater => (data::SWELLS_LATER, count),
             Forgery::Unknown(times) => (data::unknown(times), count),
         };
         let spoiled = index::sample(&mut self.rng, pieces as usize, count.min(pieces) as usize);

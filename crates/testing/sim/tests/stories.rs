@@ -494,13 +494,17 @@ fn mappers_get_second_holders_only_where_workers_leave_and_uplinks_are_to_spare(
 
 /// The fault begins when `stage` has its first commitment, and lasts for six hours.
 fn store_outage(kind: FailureKind, stage: u8) -> (Sim, JobId) {
+    store_fault(|grid| grid.set_store_fault(Some(kind)), stage)
+}
+
+fn store_fault(begin: impl Fn(&mut Sim), stage: u8) -> (Sim, JobId) {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(500), ..Timing::default() });
     (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
     (0..8).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid.step();
     let job = grid.submit(tidewater_job(1e9, 60, 20, 20).with_audit_rate(0.0));
     assert!(grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(stage).committed > 0));
-    grid.set_store_fault(Some(kind));
+    begin(&mut grid);
     grid.run_for(6 * LONG_ENOUGH);
     grid.set_store_fault(None);
     (grid, job)
@@ -508,8 +512,11 @@ fn store_outage(kind: FailureKind, stage: u8) -> (Sim, JobId) {
 
 #[test]
 fn an_outage_of_hours_is_waited_out_and_leaves_no_work_to_the_notaries() {
-    for stage in 0..3 {
-        let (mut grid, job) = store_outage(FailureKind::Unavailable, stage);
+    let outages = |stage| {
+        [store_outage(FailureKind::Unavailable, stage), store_fault(Sim::fill_store, stage)]
+            .map(|it| (it, stage))
+    };
+    for ((mut grid, job), stage) in (0..3).flat_map(outages) {
         assert_eq!(grid.job(job).ending, None, "in stage {stage}");
         finish(&mut grid, job);
         assert!(grid.is_right(job));
@@ -517,7 +524,7 @@ fn an_outage_of_hours_is_waited_out_and_leaves_no_work_to_the_notaries() {
     }
 }
 
-/// A false output can fill a disk, so the notaries check what they cannot read. However long that lasts, each task is checked once.
+/// A false output can fill a disk, so the notaries check what they cannot read. However long that lasts, each is checked once.
 #[test]
 fn disks_that_are_full_for_hours_are_waited_for_and_then_leave_no_work_to_the_notaries() {
     for stage in 0..3 {
@@ -528,7 +535,7 @@ fn disks_that_are_full_for_hours_are_waited_for_and_then_leave_no_work_to_the_no
         assert!(grid.is_right(job));
         let progress = grid.job(job).progress;
         assert_eq!(progress.notary_runs, checked + 1, "only summarize is left for the notaries to run");
-        assert!(checked <= progress.tasks && progress.regenerated <= 2 * progress.tasks, "{progress:?}");
+        assert!(checked <= 20, "more than the reducers were checked: {progress:?}");
     }
 }
 

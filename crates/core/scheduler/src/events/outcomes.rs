@@ -187,7 +187,7 @@ pub(super) fn gave_up(
     let reads_suspects = pool == SlotPool::Notary
         && suspects::may_cause(error.kind)
         && ledger.running_job(job).is_some_and(|job| {
-            let read = suspects::read_by(job, task, kind);
+            let read = suspects::read_by(state, job, task, kind);
             read.iter().for_each(|&output| suspects::note(state, job, output, 1));
             !read.is_empty() || has_suspects
         });
@@ -226,16 +226,22 @@ pub(super) fn gave_up(
         && ledger
             .running_job(job)
             .is_some_and(|job| !verdicts::is_room_indispensable(state, job, &state.attempts[&id]));
+    let is_precaution =
+        ledger.running_job(job).is_some_and(|job| suspects::is_precaution(state, job, task, kind));
     state.end_attempt(id);
     // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
-        backstop::excuse(state, job, task, error.kind);
+        if !reads_suspects {
+            backstop::excuse(state, job, task, error.kind);
+        }
         if error.kind == FailureKind::DiskFull
             && let Some(bytes) = retry::ungranted_bytes(job, task, kind)
         {
             let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
             state.propose_once(ProposalId::Grow(job.id), grow);
+        } else if is_precaution {
+            // The read that it stands in for may yet succeed.
         } else if is_scratch_too_large
             || !reads_suspects
                 && !(lacked_room && (were_others_in_the_way || can_do_without_room))

@@ -197,6 +197,9 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
     else {
         return;
     };
+    if let Finding::Ran { answer, blame: Some(_), .. } = &finding {
+        state.task_mut(job, task).diagnosed = Some(answer.commitment.body.root);
+    }
     let joint = ledger.running_job(job).filter(|job| job.pipeline.has_joint_seals(task.stage));
     match &finding {
         Finding::Sealed { root, holds: true, .. } if let Some(job) = joint => {

@@ -55,7 +55,8 @@ impl TaskNeeds {
                 || soft.runs_without_room == 0 && is_better_on_a_notary()
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
-        let is_verdict = needs_adjudication(job, id) || suspects::is_suspect(state, job, id);
+        // A suspect output that is lost is made again like any other, which checks it too.
+        let is_verdict = needs_adjudication(job, id) || soft.is_held && suspects::is_suspect(state, job, id);
         let run = if is_verdict {
             Some(AttemptKind::Adjudicate)
         } else if task.status != OutputStatus::Current {

@@ -78,9 +78,10 @@ pub(crate) fn may_be_padded(state: &State, job: &Job, task: TaskId, kind: Attemp
 /// full, or because a user's module is too large to compile. A built-in program's output is bounded by its input, which the
 /// operator has made room for.
 pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failure: FailureKind) -> bool {
-    // A notary has the output as it came, and the copy that it holds.
+    // A notary has the output as it came, and the copy that it stores. It can do without one for the next stage.
+    let copies = 1 + u64::from(job.pipeline.must_store(task.stage));
     let cannot_take_in = job.is_confirmed(task)
-        && job.task(task).output.as_ref().is_some_and(|output| output.bytes > notary.disk_bytes / 2);
+        && job.task(task).output.as_ref().is_some_and(|output| output.bytes > notary.disk_bytes / copies);
     job.pipeline.stage(task.stage).budget.is_some()
         && !reads_unproven_input(job, task)
         && (matches!(failure, FailureKind::OutputTooLarge | FailureKind::ModuleTooLarge)

@@ -23,8 +23,8 @@ pub(crate) fn may_cause(failure: FailureKind) -> bool {
 ///
 /// A reducer reads every mapper, so its notary tallies their pieces, and [names](assay_protocol::Report::Suspects) the false ones.
 /// Other tasks' inputs have checks of their own, which do not wait for their readers.
-pub(crate) fn read_by(job: &Job, task: TaskId, kind: AttemptKind) -> Vec<TaskId> {
-    let is_unchecked = |&id: &TaskId| is_unchecked(job, id);
+pub(crate) fn read_by(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> Vec<TaskId> {
+    let is_unchecked = |&id: &TaskId| is_unchecked(state, job, id);
     match kind {
         AttemptKind::Adjudicate => job.pipeline.joint_sealer(task).into_iter().filter(is_unchecked).collect(),
         // False members, or true ones of a false output of their sealer's.
@@ -36,10 +36,20 @@ pub(crate) fn read_by(job: &Job, task: TaskId, kind: AttemptKind) -> Vec<TaskId>
     }
 }
 
-/// Whether only workers vouch for the task's output, and no seal or audit has yet confirmed it.
-fn is_unchecked(job: &Job, id: TaskId) -> bool {
+/// Whether the task's output may be a lie, or come of one.
+fn is_unchecked(state: &State, job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
-    task.is_readable() && !task.proven && task.seal != SealState::Holds && !job.is_confirmed(id)
+    task.is_readable()
+        && !task.proven
+        && task.seal != SealState::Holds
+        && (!job.is_confirmed(id) || may_come_of_false_pieces(state, job, id))
+}
+
+/// A notary's own run of a reducer is only as good as the mappers' pieces, until it has tallied those.
+pub(crate) fn may_come_of_false_pieces(state: &State, job: &Job, id: TaskId) -> bool {
+    job.pipeline.is_sealed_against_input(id.stage)
+        && !job.inputs_proven(id)
+        && state.task(job.id, id).diagnosed != job.task(id).root()
 }
 
 /// Holds so many failed reads against the task's present output.
@@ -52,7 +62,7 @@ pub(crate) fn note(state: &mut State, job: &Job, id: TaskId, reads: u8) {
 
 /// A notary's attempt has succeeded, so what it read is not why others failed.
 pub(crate) fn acquit(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind) {
-    for id in read_by(job, task, kind) {
+    for id in read_by(state, job, task, kind) {
         if state.task_mut(job.id, id).failed_reads.take().is_some() {
             state.dirty.insert((job.id, id));
         }
@@ -61,14 +71,17 @@ pub(crate) fn acquit(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
 
 /// Whether a notary is to run the task, because reads of its output keep failing.
 pub(crate) fn is_suspect(state: &State, job: &Job, id: TaskId) -> bool {
-    failed_reads(state, job, id) >= FAILED_READS_MAX && is_unchecked(job, id)
+    failed_reads(state, job, id) >= FAILED_READS_MAX && is_unchecked(state, job, id)
 }
 
-/// Whether that run should wait. If the notaries' disks are simply full, every output soon is a suspect, and few of them are worth a run.
+/// Whether that is the only reason for an attempt. The job may do very well without it, so its want of room must fail no job, and halve no pass.
+pub(crate) fn is_precaution(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    kind == AttemptKind::Adjudicate && is_suspect(state, job, id) && !needs::needs_adjudication(job, id)
+}
+
+/// Whether such a run should wait. If the notaries' disks are simply full, every output soon is a suspect, and few of them are worth a run.
 pub(crate) fn awaits_turn(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
-    kind == AttemptKind::Adjudicate
-        && is_suspect(state, job, id)
-        && !needs::needs_adjudication(job, id)
+    is_precaution(state, job, id, kind)
         && state.stage(job.id, id.stage).adjudicating >= BROKEN_SEALS_TOLERATED
 }
 

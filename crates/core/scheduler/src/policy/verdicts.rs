@@ -12,7 +12,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, OutputStatus};
 use assay_protocol::{AttemptKind, PieceRange, PlanId};
 
-use super::{estimate, needs::TaskNeeds, outflow, passes, seals};
+use super::{estimate, needs::TaskNeeds, outflow, passes, seals, suspects};
 use crate::{
     params::MINOR_DISK_ONE_IN,
     state::{AttemptState, SlotPool, State},
@@ -64,9 +64,11 @@ pub(crate) fn is_read_at_any_length(state: &State, job: &Job, id: TaskId) -> boo
     job.seals_only_notaries_runs(id) || waived.is_some_and(|&root| job.sealed_root(id) == Some(root))
 }
 
-/// Whether the task is a member of a joint seal, and a notary has made what it reads.
-pub(crate) fn reads_a_notarys_run(job: &Job, id: TaskId) -> bool {
-    job.pipeline.joint_sealer(id).is_some_and(|sealer| job.task(sealer).adjudicated)
+/// Whether the task is a member of a joint seal, and a notary has made what it reads, from pieces that tally.
+pub(crate) fn reads_a_notarys_run(state: &State, job: &Job, id: TaskId) -> bool {
+    job.pipeline.joint_sealer(id).is_some_and(|sealer| {
+        job.task(sealer).adjudicated && !suspects::may_come_of_false_pieces(state, job, sealer)
+    })
 }
 
 /// The `plan` of an attempt's capability. No later leader may adopt one that keeps nothing, since it would take its notary for a holder.

@@ -224,6 +224,8 @@ pub(crate) struct TaskState {
     pub notary_failures: u8,
     /// How often notaries have failed to read the output with this root (`policy::suspects`).
     pub failed_reads: Option<(Root, u8)>,
+    /// A notary has made the output with this root, and has tallied the mappers' pieces that it read.
+    pub diagnosed: Option<Root>,
     /// How often it has backed off, and the time before which nobody tries again.
     pub retries: u8,
     /// A notary has had no room for it, and none to come.

@@ -15,7 +15,7 @@ use crate::{
         claims, inflow,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
-        retry, seals, shares, sources, splits, verdicts,
+        retry, seals, shares, sources, splits, suspects, verdicts,
     },
     standstill,
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
@@ -133,9 +133,10 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         kept: if keeps_nothing { verdicts::NO_PIECES } else { state.stage(job.id, task.stage).pass.reducers },
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
-        diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
+        diagnose: kind == AttemptKind::Adjudicate
+            && (logged.seal == SealState::Broken || suspects::is_suspect(state, job, task)),
         is_patient: kind == AttemptKind::Seal && verdicts::is_read_at_any_length(state, job, task)
-            || kind == AttemptKind::Adjudicate && verdicts::reads_a_notarys_run(job, task)
+            || kind == AttemptKind::Adjudicate && verdicts::reads_a_notarys_run(state, job, task)
             || kind == AttemptKind::Audit && splits::are_auditors_patient(state, job, task),
         granted_bytes: seals::outputs_read(job, task, kind)
             .map(|it| job.granted_bytes(it))

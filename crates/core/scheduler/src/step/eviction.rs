@@ -8,7 +8,7 @@ use assay_protocol::{AttemptId, AttemptKind, ToRunner};
 use crate::{
     ProposalId,
     params::SPARE_DISK_ONE_IN,
-    policy::{estimate, eviction, full_notaries, needs::TaskNeeds, passes, retry, seals, shuffle},
+    policy::{estimate, eviction, full_notaries, needs::TaskNeeds, passes, retry, seals, shuffle, suspects},
     state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
     waste::{self, DiscardRule, Outputs},
 };
@@ -53,7 +53,9 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         let can_halve =
             |&(mappers, _): &(u8, _)| !job.is_open() || state.stage(job.id, mappers).available == 0;
         let is_verdict = kind == AttemptKind::Adjudicate && TaskNeeds::of(state, job, task).is_verdict;
-        let halved = passes::halved_for(state, job, attempt, is_verdict).filter(can_halve);
+        let halved = passes::halved_for(state, job, attempt, is_verdict)
+            .filter(can_halve)
+            .filter(|_| !suspects::is_precaution(state, job, task, kind));
         let has_passes = halved.is_some() || state.jobs[&job.id].has_passes();
         if job.is_open() && halved.is_none() {
             // Nobody waits for an upload's early work, so it is not worth the notaries' time.

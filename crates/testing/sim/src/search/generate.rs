@@ -65,8 +65,14 @@ fn rule(rng: &mut StdRng) -> Rule {
 fn act(rng: &mut StdRng) -> Act {
     use FailureKind::{DiskFull, InputsLost, InputsUnreachable, Machine, OutOfMemory, Program, Unavailable};
     let length = one_of(rng, &[0, 1, 1000, u16::MAX]);
-    let forgeries =
-        [Forgery::Wrong, Forgery::Malformed, Forgery::Respelled, Forgery::Padded, Forgery::Swollen];
+    let forgeries = [
+        Forgery::Wrong,
+        Forgery::Malformed,
+        Forgery::Respelled,
+        Forgery::Padded,
+        Forgery::Swollen,
+        Forgery::SwellsLater,
+    ];
     let fields = [Field::Task, Field::Attempt, Field::Program, Field::Manifest, Field::Root, Field::Table];
     let failures = [Unavailable, DiskFull, OutOfMemory, Machine, InputsUnreachable, InputsLost, Program];
     match rng.random_range(0..16) {

@@ -175,3 +175,11 @@ fn an_output_that_fills_its_readers_disks_stops_no_job() {
         assert!(took < Duration::from_secs(120), "{took:?} in stage {stage} of {scenario:?}");
     }
 }
+
+/// A notary's run of its reducer gives the same table, so only the pieces' tallies show the lie.
+#[test]
+fn a_false_piece_whose_table_fills_its_readers_disks_stops_no_job() {
+    for scenario in [Scenario::Small, Scenario::Uneven, Scenario::SlowLines] {
+        longest(scenario, 0, &[in_stage(0, Act::Forge(Forgery::SwellsLater, 1))]);
+    }
+}

@@ -7,7 +7,7 @@ use super::*;
 use crate::{
     Effect, ProposalId, SchedulerEvent, events,
     params::{FAILED_READS_MAX, NOTARY_FAILURES_MAX},
-    policy::needs::TaskNeeds,
+    policy::{needs::TaskNeeds, suspects},
 };
 
 impl Fixture {
@@ -27,6 +27,13 @@ impl Fixture {
         let report =
             Report::GaveUp { attempt: self.begin(NOTARY, task, kind), error: failure.because("it failed") };
         self.handle(SchedulerEvent::Report { runner: node(NOTARY), report });
+    }
+
+    fn has_failed(&self) -> bool {
+        self.state
+            .effects
+            .iter()
+            .any(|it| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. }))
     }
 
     fn needs(&self, task: TaskId) -> Vec<AttemptKind> {
@@ -56,8 +63,7 @@ fn a_seal_that_crashes_on_a_workers_output_never_fails_the_job() {
     for _ in 0..2 * NOTARY_FAILURES_MAX {
         fixture.fail_on_notary(REDUCER, AttemptKind::Seal, FailureKind::Program);
     }
-    let is_failure = |it: &Effect| matches!(it, Effect::Propose { command: Command::Fail { .. }, .. });
-    assert!(!fixture.state.effects.iter().any(is_failure));
+    assert!(!fixture.has_failed());
 }
 
 /// Otherwise a disk that was full for ten seconds would have notaries run every mapper.
@@ -71,4 +77,30 @@ fn a_read_that_succeeds_ends_the_suspicion() {
     let proposal = ProposalId::Outcome(fixture.begin(NOTARY, MAPPER, AttemptKind::SpotCheck));
     fixture.handle(SchedulerEvent::Decided { proposal, outcome: Some(Outcome::Done) });
     assert!(!fixture.needs(MAPPER).contains(&AttemptKind::Adjudicate));
+}
+
+/// Another program may have filled the disk, and the seal needs no scratch files.
+#[test]
+fn a_run_that_is_only_a_precaution_fails_no_job_for_its_scratch_files() {
+    let mut fixture = Fixture::with_scratch(DISK_BYTES + 1);
+    fixture.commit(0, MAPPER, MB);
+    suspects::note(&mut fixture.state, &fixture.job, MAPPER, FAILED_READS_MAX);
+    fixture.fail_on_notary(MAPPER, AttemptKind::Adjudicate, FailureKind::DiskFull);
+    assert!(!fixture.has_failed());
+}
+
+#[test]
+fn a_full_disk_fails_no_job_whose_output_is_not_stored_and_fits_on_it_once() {
+    let has_failed = [DISK_BYTES / 4 * 3, DISK_BYTES + 1].map(|bytes| {
+        let mut plan = pipeline(1, [ProofMethod::Seal; 3]);
+        plan.stages[0].budget =
+            Some(assay_dataflow::Budget { kernel_seconds: 1, seal_seconds: 1, memory_bytes: MB });
+        let mut fixture = Fixture::new(plan);
+        let finding =
+            Finding::Ran { answer: fixture.answer(NOTARY, MAPPER, bytes), blame: None, rejection: None };
+        fixture.apply(Command::Finding { job: JOB, task: MAPPER, finding, at: 0 });
+        fixture.fail_on_notary(MAPPER, AttemptKind::Seal, FailureKind::DiskFull);
+        fixture.has_failed()
+    });
+    assert_eq!(has_failed, [false, true]);
 }
