@@ -13,7 +13,8 @@
 | Mark a trusted pipe in its file's name | It would need no new format. But a job that reads the result would not inherit it, and names are no place for assumptions. |
 | **Refuse, and record a submitter's word as [`--assume-sound`](stated-sound.md) is recorded** | Chosen. Datasets and later jobs inherit it. Format 8 cannot record it, so the flag waits for `cluster activate`. |
 
-An uncompressed URL with no size and no stated checksum is a pipe in all but name, and takes the same flag. A side input cannot be a pipe at all. A list of names can, since the receipt shows each file.
+An uncompressed URL with no size and no stated checksum is a pipe in all but name, and takes the same flag. So does a piped list or sheet. A side input cannot be a pipe at all.
+We first told compressed URLs by their names, before the import. That refused gzip at `/download`, and passed text called `.gz`. Now the notary reports what came.
 A client of 0.9.0 still pipes with no record. `assay reference` refuses alike, but `origin.json` does not record the flag.
 
 ## Mates
@@ -23,17 +24,17 @@ So their first reads must share a name, and that must be no accident: the reads 
 That holds for files, commands, URLs and an archive's first 10,000 members.
 
 Our first rule took any `_1` and `_2` with one first name for mates, and no other unmarked files. An independent check showed both errors: it refused two simulated replicates, and missed the names that Trimmomatic and Trim Galore give.
-It misses mates in two sources of one job, or in two commands of one study, and both mates cut at the same read.
+It misses mates in two sources of one job, or a sheet's mate that was counted earlier and is read from no dataset, and both mates cut at the same read.
 
 ## Checksums
 
 | Where | What is compared | What is not |
 |---|---|---|
-| Beside a local file, or its link's target | `FILE.md5` and `FILE.sha256`, and lists in its folder and the one above | Those beside a URL or a side input, and other algorithms |
+| Beside a local file, or its link's target | `FILE.md5` and `FILE.sha256`, and lists in its folder and the one above | Those beside a URL, and other algorithms |
 | In an archive | The same, for its members | That every listed file is there. A delivery may have its whole list in each of its archives. |
 | In a reply | MD5 and SHA-256 in the headers of the RFCs, Google, Azure, Amazon and Artifactory | An `ETag`, which need not be an MD5. CRCs. Any checksum of an encoded reply. |
 
-A notary takes the headers of the replies that it gets anyway. A `HEAD` for each file would add half to the requests for small files. So `Content-MD5` counts only for a file that comes in one reply, of up to 4 MiB from a server with ranges.
+A notary takes the headers of the replies that it gets anyway. A `HEAD` for each file would add half to the requests for small files, so only one of over 4 MiB gets that. A file that has a checksum is not read in shares.
 Amazon sends its checksums only to a request with a signed header that `object_store` cannot add, so for S3 itself a sheet must state them.
 
 A tar's list may come last, so every member is hashed in both ways. A zip's directory tells whether that is needed.

@@ -176,6 +176,11 @@ impl InputFile {
         Self { wants_checksum, ..self }
     }
 
+    /// Whether it is [held to](Self::held_to) one.
+    pub fn has_stated_checksum(&self) -> bool {
+        self.has_stated_checksum
+    }
+
     pub(crate) fn wants_checksum(&self) -> bool {
         self.wants_checksum || self.has_stated_checksum
     }

@@ -16,6 +16,9 @@ const FILES_MAX: usize = 10_000;
 pub struct Observed {
     /// The first reason why it may not be what was meant, with its name in front.
     pub doubt: Option<String>,
+    /// Whether it is plain text from a server that told neither its size nor a checksum, so that nothing shows where it should end.
+    #[serde(default)]
+    pub may_end_early: bool,
     /// Itself, or each of its members, if it is FASTA or FASTQ.
     files: Vec<FileOfReads>,
 }
@@ -86,12 +89,15 @@ impl FirstRead {
 impl Observed {
     /// For a file or a slice of one. Only the first slice has the `first` read.
     pub(crate) fn of_reads(name: &str, reads: u64, first: Option<FirstRead>) -> Self {
-        Self { doubt: None, files: vec![FileOfReads { name: name.into(), reads, first }] }
+        // Two BAM files may begin with the two mates of a pair, as those of the mapped and the unmapped reads do.
+        let first = first.filter(|_| !name.trim_end_matches(')').ends_with(".bam"));
+        Self { files: vec![FileOfReads { name: name.into(), reads, first }], ..Self::default() }
     }
 
     /// Adds what was seen in another slice of the file, or another member of the archive.
     pub fn add(&mut self, other: &Self) {
         self.doubt = self.doubt.take().or_else(|| other.doubt.clone());
+        self.may_end_early |= other.may_end_early;
         for file in &other.files {
             let has_room = self.files.len() < FILES_MAX;
             match self.files.last_mut() {
@@ -162,8 +168,9 @@ fn split_at_side(name: &str) -> Option<([&str; 2], Side)> {
     let is_break = |at: usize| letters.get(at).is_none_or(|letter| !letter.is_ascii_alphanumeric());
     let digits =
         || (start + 1..letters.len()).rev().filter(|&at| Side::of(letters[at]).is_some() && is_break(at + 1));
-    let at =
-        digits().find(|&at| letters[at - 1] == b'R').or_else(|| digits().find(|&at| is_break(at - 1)))?;
+    let at = digits()
+        .find(|&at| letters[at - 1] == b'R' && (at - 1 == start || is_break(at - 2)))
+        .or_else(|| digits().find(|&at| is_break(at - 1)))?;
     Some(([&name[..at], &name[at + 1..]], Side::of(letters[at])?))
 }
 
@@ -193,6 +200,8 @@ fn only_files_that_are_mates_must_have_as_many_reads() {
         &[("lane_1.fq", "@M:1:9 1:N:0:AC"), ("lane_2.fq", "@M:2:9 1:N:0:AC")][..],
         &[("run_1.fq", "@r0/1"), ("run_2.fq", "@r0/1")],
         &[("a_1_R1.fq", "@r0"), ("a_2_R1.fq", "@r0")],
+        &[("SRR1", "@r0"), ("SRR2", "@r0")],
+        &[("mapped.bam", "@a/1"), ("unmapped.bam", "@a/2")],
         &[("rep_1.fq", "@r0"), ("rep_2.fq", "@r0")],
         &[("s_R1.fa", ">NODE_1_length_9_cov_7.1"), ("s_R2.fa", ">NODE_1_length_9_cov_7.1")],
         &[("s_R1_unpaired.fq", "@a/1"), ("s_R2_unpaired.fq", "")],

@@ -30,6 +30,11 @@ use crate::{CutError, Fingerprinter, InputSummary, Observed, advice, observed::F
 /// Editors on Windows begin a file with it, and `cat` then leaves it between records.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+/// Whether a file that begins with `head` is compressed, and so marks its own end.
+pub fn is_compressed(head: &[u8]) -> bool {
+    decode::Compression::of(head).is_some()
+}
+
 /// A text format for sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SequenceFormat {

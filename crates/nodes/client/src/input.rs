@@ -124,10 +124,11 @@ impl InputSource {
         self.files.iter().any(|file| file.bytes.is_none())
     }
 
-    /// Notes the pairs among its files, of all those that a sheet has.
+    /// Notes the pairs that its files are in, of all those that a sheet has.
     pub(crate) fn note_mates(&mut self, mates: &BTreeMap<PathBuf, PathBuf>) {
         let names = self.files.iter().map(|local| &local.file.name).chain(&self.urls);
-        let pairs = names.filter_map(|name| mates.get_key_value(Path::new(name)));
+        let names = std::collections::BTreeSet::from_iter(names.map(Path::new));
+        let pairs = mates.iter().filter(|(file, mate)| names.contains(&***file) || names.contains(&***mate));
         self.mates = pairs.map(|(file, mate)| [file.clone(), mate.clone()]).collect();
     }
 

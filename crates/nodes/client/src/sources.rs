@@ -135,7 +135,7 @@ impl Client {
         if !options.allow_repeats {
             FilesRead::default().check_upload(upload, input.files, &inputs)?;
         }
-        input.check_read(&inputs)?;
+        input.check_read(&inputs, &[])?;
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         ensure!(
             !inputs.iter().zip(input.sizes()).any(|(read, bytes)| bytes.is_none() && read.records == 0),

@@ -365,7 +365,7 @@ impl Client {
         if !options.allow_repeats {
             read.check_upload(upload, input.files, &inputs)?;
         }
-        input.check_read(&inputs)?;
+        input.check_read(&inputs, datasets)?;
         let content_sum = uploader.content_sum(input, &inputs);
         let inputs = request.summaries(&upload.draft.program.name, inputs)?;
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);

@@ -4,7 +4,9 @@
 use super::{BYTE_ORDER_MARK, decode::Compression};
 use crate::stem_and_ending;
 
-const PAGE_STARTS: [&str; 5] = ["<!doctype html", "<html", "<head>", "<body", "<error>"];
+/// A script that fails sends no whole page, but only a few tags.
+const PAGE_STARTS: &str =
+    "!doctype html head body title meta link style script h1 h2 h3 p b br div center pre error";
 const PAGE_ENDINGS: [&str; 4] = [".html", ".htm", ".xhtml", ".xml"];
 
 /// Whether text that begins with `head` is a web page or a bucket's error, though its file is not named as one.
@@ -12,17 +14,19 @@ pub fn is_page(name: &str, head: &[u8]) -> bool {
     let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
     let head = String::from_utf8_lossy(&head[..head.len().min(512)]).to_ascii_lowercase();
     let mut text = head.trim_start();
-    for (open, close) in [("<?xml", "?>"), ("<!--", "-->")] {
-        text = text
-            .strip_prefix(open)
-            .and_then(|rest| rest.split_once(close))
-            .map_or(text, |it| it.1.trim_start());
+    let skip = |text, open, close| Some(str::strip_prefix(text, open)?.split_once(close)?.1.trim_start());
+    while let Some(rest) = skip(text, "<?xml", "?>").or_else(|| skip(text, "<!--", "-->")) {
+        text = rest;
     }
+    let is_page = text.strip_prefix('<').and_then(|rest| rest.split_once(['>', ' ', '/', '\n'])).is_some_and(
+        |(tag, rest)| {
+            PAGE_STARTS.split(' ').any(|start| start == tag)
+                && (tag != "!doctype" || rest.starts_with("html"))
+        },
+    );
     let stem = stem_and_ending(name).0.to_string_lossy().to_ascii_lowercase();
     // A job's result has been proven.
-    PAGE_STARTS.iter().any(|start| text.starts_with(start))
-        && !PAGE_ENDINGS.iter().any(|ending| stem.ends_with(ending))
-        && !name.starts_with("job:")
+    is_page && !PAGE_ENDINGS.iter().any(|ending| stem.ends_with(ending)) && !name.starts_with("job:")
 }
 
 /// `raw` is how the file begins before decompression. A browser unpacks what it saves, so a local name proves nothing about that.

@@ -225,13 +225,8 @@ fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> any
         given.sheet.as_ref().map_or(Samples::Files(&names), Samples::Sheet),
         given.sides.clone(),
     )?;
-    for name in user.program_files.iter().map(|file| &file.name) {
-        let is_pipe =
-            assay_program::InputFile::at(&path.with_file_name("").join(name)).is_ok_and(|it| it.has_writer());
-        anyhow::ensure!(
-            !is_pipe,
-            "{name} is a pipe, whose writer's failure would not show. Write it to a file first"
-        );
+    for file in &user.program_files {
+        input.check_program_file(&path.with_file_name("").join(&file.name))?;
     }
     match (user.has_input, names.is_empty()) {
         (true, true) => bail!(UsageError(format!("{} reads input; give it some files", path.display()))),

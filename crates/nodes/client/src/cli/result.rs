@@ -160,7 +160,8 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub(super) fn run(self) -> anyhow::Result<()> {
+    pub(super) fn run(mut self) -> anyhow::Result<()> {
+        self.commands.waivers.check_lists(&self.files, self.sheet.samples.as_deref())?;
         let (params, given) =
             (self.kmer_args.params()?, self.sheet.or_files(&self.files)?.with_commands(&self.commands)?);
         let mut input = given.inspect_locally()?;

@@ -78,7 +78,8 @@ impl Command {
                 eprintln!("Then, within a week of the last one: assay job close {id}");
                 output.print(&json!({ "id": id }), id.to_string())
             }
-            Self::Add { id, source, files, commands, read_args } => {
+            Self::Add { id, source, files, mut commands, read_args } => {
+                commands.waivers.check_lists(&files, None)?;
                 let mut given = GivenInput::of_files(&files)?.with_commands(&commands)?;
                 dataset::refuse_among(&given.names)?;
                 let mut input = given.inspect(grid, None).await?;

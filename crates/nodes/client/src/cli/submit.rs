@@ -127,11 +127,12 @@ struct Session<'a> {
 
 impl Submit {
     pub(super) async fn run(
-        self,
+        mut self,
         grid: &GridArgs,
         output: Printer,
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
+        self.commands.waivers.check_lists(&self.files, self.sheet.samples.as_deref())?;
         let sheet = self.sheet.samples.as_ref().filter(|_| self.pipeline.pipeline.is_none());
         if sheet.is_some() && !self.files.is_empty() {
             return Err(UsageError(SheetArgs::NO_FILES.into()).into());

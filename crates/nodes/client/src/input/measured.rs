@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, path::Path};
 
 use assay_api::{
-    FileList, Submission,
+    DatasetContents, FileList, Submission,
     notary::{Measured, RemoteFile},
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
-use assay_program::{InputSummary, stem_and_ending};
+use assay_program::{InputSummary, shown_name, stem_and_ending, without_folders};
 use indicatif::ProgressBar;
 
 use super::{InputSource, LocalFile, ReadOptions, check_all_are_read, set_length};
@@ -67,18 +67,18 @@ impl<'a> MeasuredInput<'a> {
                 .extend(found.files.iter().filter(|file| file.bytes.is_none()).map(|_| (None, Vec::new())));
         }
         set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
-        // Compressed data marks its own end.
-        let is_unvouched = |file: &&RemoteFile| {
-            file.bytes.is_none()
-                && guess_head(&file.url.to_string()) != [0x1f]
-                && !options.stated.contains_key(Path::new(file.url.expose()))
-        };
-        let unvouched = imported.iter().flat_map(|found| &found.files).find(is_unvouched);
-        unvouched.map_or(Ok(()), |file| waivers.check_unsized(&file.url.to_string()))?;
-        let has_trusted_pipe = unvouched.is_some() || source.unwatched_pipe().is_some();
-        if has_trusted_pipe {
+        let has_pipe = source.unwatched_pipe().is_some() || waivers.has_piped_list;
+        if has_pipe {
             assay_api::check_can_trust_pipe(client.active_format().await?)?;
         }
+        // Only its bytes will show whether such a file needs its submitter's word, so the word is recorded if it is given.
+        let is_unsized = |file: &RemoteFile| {
+            file.bytes.is_none() && !options.stated.contains_key(Path::new(file.url.expose()))
+        };
+        let trusts_server =
+            waivers.trust_pipe && imported.iter().flat_map(|found| &found.files).any(is_unsized);
+        let has_trusted_pipe = has_pipe
+            || trusts_server && assay_api::check_can_trust_pipe(client.active_format().await?).is_ok();
         let input = Self { files, imported, samples, has_trusted_pipe, source, urls };
         check_all_are_read(
             &options.stated,
@@ -87,8 +87,15 @@ impl<'a> MeasuredInput<'a> {
         Ok(input)
     }
 
-    /// Refuses what is in doubt once each file has been `read`.
-    pub fn check_read(&self, read: &[InputSummary]) -> anyhow::Result<()> {
+    /// Refuses what is in doubt once each file has been `read`. A file's mate may be among those that are `kept`.
+    pub fn check_read(&self, read: &[InputSummary], kept: &[DatasetContents]) -> anyhow::Result<()> {
+        if let Some(file) = read.iter().find(|file| file.observed.may_end_early && !self.has_trusted_pipe) {
+            anyhow::bail!(
+                "the server of {} tells no size, so a reply that ended early would pass for all of it. Give its checksum in a sample \
+                 sheet. Or give --trust-pipe, which the receipt will record",
+                file.name
+            );
+        }
         let InputSource { waivers, mates, .. } = self.source;
         let names = self
             .files
@@ -96,8 +103,16 @@ impl<'a> MeasuredInput<'a> {
             .map(|local| &*local.file.name)
             .chain(self.remote_files().map(|file| file.url.expose()));
         let by_name = BTreeMap::from_iter(names.map(Path::new).zip(read));
-        let pairs =
-            mates.iter().filter_map(|[file, mate]| Some([*by_name.get(&**file)?, *by_name.get(&**mate)?]));
+        let kept_as = |path: &Path| {
+            let name = shown_name(&path.to_string_lossy());
+            let mut namesakes = kept
+                .iter()
+                .flat_map(|it| &it.files)
+                .filter(|it| without_folders(&it.name) == without_folders(&name));
+            namesakes.next().filter(|_| namesakes.next().is_none())
+        };
+        let find = |path: &Path| by_name.get(path).copied().or_else(|| kept_as(path));
+        let pairs = mates.iter().filter_map(|[file, mate]| Some([find(file)?, find(mate)?]));
         waivers.check_read(read, pairs)
     }
 

@@ -96,6 +96,14 @@ impl ArchivedFile {
         self.send(Method::HEAD, None).await.is_ok_and(|response| check_version(&response, listed).is_ok())
     }
 
+    /// The checksum in an answer to HEAD that shows this very version.
+    pub async fn stated_checksum(&self, listed: &RemoteFile) -> Option<assay_program::StatedChecksum> {
+        let response = self.send(Method::HEAD, None).await.ok()?;
+        check_version(&response, listed)
+            .ok()
+            .and_then(|()| super::served::checksum_in(response.headers(), true))
+    }
+
     /// Asks for a range of the version that was `listed`, or for all of it.
     pub async fn open(&self, listed: &RemoteFile, range: Option<Range<u64>>) -> Result<Reply, SourceFailure> {
         let mut response = self.send(Method::GET, range.clone()).await?;

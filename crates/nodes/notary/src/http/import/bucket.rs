@@ -82,6 +82,13 @@ impl BucketObject {
         self.bucket.head(&self.key).await.is_ok_and(|object| is_version(&object, listed))
     }
 
+    /// The checksum in an answer to HEAD that shows this very version.
+    pub async fn stated_checksum(&self, listed: &RemoteFile) -> Option<assay_program::StatedChecksum> {
+        let reply =
+            self.bucket.get_opts(&self.key, GetOptions { head: true, ..GetOptions::default() }).await.ok()?;
+        super::served::checksum_in(reply.extensions.get()?, true).filter(|_| is_version(&reply.meta, listed))
+    }
+
     /// Asks for a range of the version that was `listed`, or for all of it.
     pub async fn open(
         &self,

@@ -55,6 +55,8 @@ pub struct Downloads {
     sources: Vec<Source>,
     /// For each file of which a reply has come, the checksum that its server states.
     checksums: Mutex<BTreeMap<usize, Option<StatedChecksum>>>,
+    /// The files that have been read from their starts, and are compressed.
+    compressed: Mutex<BTreeSet<usize>>,
     spool: TaskSpool,
     /// Whether the blocks are kept for the task's next try.
     keeps_blocks: bool,
@@ -117,6 +119,7 @@ impl Downloads {
             notary,
             sources,
             checksums: Mutex::default(),
+            compressed: Mutex::default(),
             spool,
             keeps_blocks,
             updates,
@@ -188,6 +191,24 @@ impl Downloads {
         }
     }
 
+    /// Whether nothing shows where this file, which has been read, should have ended.
+    pub fn may_end_early(&self, file: usize) -> bool {
+        self.sources[file].listed.bytes.is_none()
+            && !self.has_checksum(file)
+            && !self.compressed.lock().unwrap().contains(&file)
+    }
+
+    /// A file that takes several replies needs this question, since some checksums come with no range.
+    pub async fn ask_checksum(&self, file: usize) {
+        let source = &self.sources[file];
+        if source.listed.bytes > Some(blocks::FIRST_BLOCK_BYTES)
+            && !self.has_checksum(file)
+            && let Some(stated) = source.stated_checksum().await
+        {
+            self.checksums.lock().unwrap().insert(file, Some(stated));
+        }
+    }
+
     /// Whether a reply has stated this file's checksum.
     pub fn has_checksum(&self, file: usize) -> bool {
         matches!(self.checksums.lock().unwrap().get(&file), Some(Some(_)))
@@ -199,6 +220,11 @@ impl Reader {
     fn compare(&mut self, block: &[u8]) -> Result<(), SourceFailure> {
         let stated = |file| self.downloads.checksums.lock().unwrap().get(&file).cloned();
         if let Some(file) = self.unbegun_file.take() {
+            self.downloads
+                .compressed
+                .lock()
+                .unwrap()
+                .extend(assay_program::text::is_compressed(block).then_some(file));
             self.hasher = match stated(file) {
                 Some(stated) => stated.map(|stated| (file, ChecksumHasher::new(Some(&stated)))),
                 // These blocks are from an earlier try, and the server has yet to be asked for the rest.
@@ -234,6 +260,9 @@ impl Read for Reader {
 impl Download {
     async fn run(mut self) {
         let listed = &self.source().listed;
+        if self.due == (0..listed.bytes.unwrap_or(0)) {
+            self.stop.run_until_cancelled(self.shared.ask_checksum(self.file)).await;
+        }
         // Nothing would show that two ranges of a file without a version belong together.
         let outcome = match listed.bytes.is_some() && listed.version.is_known() {
             _ if self.due.is_empty() => Ok(()),

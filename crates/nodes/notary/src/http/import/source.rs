@@ -141,6 +141,15 @@ impl Source {
         }
     }
 
+    /// The checksum that the server states of this version when it is asked for no bytes, if it answers that.
+    pub async fn stated_checksum(&self) -> Option<assay_program::StatedChecksum> {
+        match &self.place {
+            Place::Archive(file) => file.stated_checksum(&self.listed).await,
+            Place::Bucket(object) => object.stated_checksum(&self.listed).await,
+            Place::Result(_) => None,
+        }
+    }
+
     /// Whether the server answers for this file at all. A store refuses HEAD if the URL was signed for GET.
     pub async fn is_served(&self) -> bool {
         self.is_still_listed().await || self.open(Some(0..1)).await.is_ok()

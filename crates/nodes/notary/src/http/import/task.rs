@@ -229,11 +229,14 @@ impl Task {
             downloads.check_streams().await;
         }
         let warnings = std::mem::take(&mut *warnings.lock().unwrap());
-        let files = files.map_err(cut_problem)?;
+        let mut files = files.map_err(cut_problem)?;
         if files.len() != downloads.sources().len() {
             return Err(Cause::Conflict.because("the pipeline does not read these files"));
         }
         let was_read = |file: &InputSummary| file.bytes > 0 || file.records > 0 || file.sha256.is_some();
+        for (at, file) in files.iter_mut().enumerate().filter(|(_, file)| was_read(file)) {
+            file.observed.may_end_early = downloads.may_end_early(at) && !self.stated.contains_key(&at);
+        }
         let observed = files.iter().map(|file| file.observed.clone()).enumerate();
         let observed = observed.filter(|(_, observed)| *observed != Default::default()).collect();
         let files = files.into_iter().enumerate().filter(|(_, file)| was_read(file)).collect();
@@ -290,9 +293,9 @@ async fn is_divisible(downloads: &Arc<Downloads>) -> Result<bool, Problem> {
     if !can_be_split || downloads.lacks_ranges.load(Relaxed) {
         return Ok(false);
     }
-    // A server's checksum is compared as the whole file passes. Each block of bgzip has its own.
-    let file = downloads.input_file(0);
-    Ok(!downloads.has_checksum(0) || blocking(move || Ok(file.compressor().is_some())).await?)
+    // A server's checksum is compared as the whole file passes.
+    downloads.ask_checksum(0).await;
+    Ok(!downloads.has_checksum(0))
 }
 
 fn done(record: TaskRecord, sources: &[Source]) -> Imported {

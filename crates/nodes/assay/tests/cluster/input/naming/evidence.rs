@@ -34,6 +34,8 @@ fn a_file_with_fewer_reads_than_its_mate_is_refused_wherever_the_two_are_read() 
     ] {
         scene.expect_refusal(words, "has 6 reads, but its mate");
     }
+    scene.run("printf 'sample,file\\nbo,whole\\n' > half.csv; assay job submit --wait --name kept --keep-input --samples half.csv");
+    scene.expect_refusal("--name kept --keep-input --samples unnamed.csv", "has 6 reads, but its mate");
     let opened = scene.run("assay job open --sources 1");
     for command in [&format!("job add {opened} --source 0"), "reference --out out"] {
         let said = scene.bash(&format!("assay {command} s_R?.fq")).succeed().unwrap_err().to_string();
@@ -72,6 +74,8 @@ fn a_file_is_held_to_the_checksums_beside_it_and_in_its_archive() {
             scene.expect_refusal(form, "--ignore-checksum-files");
         }
     }
+    scene.run("sed 's|tasks|side_inputs = [\"0/run/a.fq\"], &|' show > side");
+    scene.expect_refusal("--pipeline side c.fq", "--ignore-checksum-files");
     scene.expect_refusal("s3://lab/0.tar", "does not have the checksum that its 0/run/a.fq.md5 states");
     assert_eq!(scene.job("--ignore-checksum-files 0/run/a.fq").root, scene.reference("<(head -n 8 a.fq)"));
 }
@@ -84,7 +88,11 @@ fn what_seems_to_be_no_input_of_its_job_is_read_only_when_asked() {
     scene.write("report.txt", ">>Overrepresented\nGATTACAGGCCATGACGTTCATTGACCGTAAGCTT\t9\n");
     scene.write("table.tsv", "\n<!DOCTYPE html>\n<title>Back soon</title>\n");
     scene.write("table.tsv.gz", "Service unavailable\n");
+    scene.write("script.tsv", "<!-- a --><!-- b --><br />\n<b>Fatal error</b>\n");
+    scene.run("sed 's|tasks|side_inputs = [\"table.tsv\"], &|' show > side");
     for (words, cause) in [
+        ("--pipeline lines script.tsv", "is a web page"),
+        ("--pipeline side a.fq", "is a web page"),
         ("rna.fa", "turn U into T"),
         ("s3://lab/rna.fa", "turn U into T"),
         ("a.fq report.txt", "spaces or tabs"),

@@ -16,11 +16,14 @@ fn a_pipe_is_refused_unless_it_is_trusted_and_then_every_receipt_that_rests_on_i
         "printf 'sample,file\\nann,fifo\\n' > s.csv; assay job submit --samples s.csv",
         &format!("assay job add {opened} --source 0 fifo"),
         "assay reference --out out fifo",
+        "assay job submit @<(echo a.fq)",
+        "assay job submit --samples <(echo sample,file; echo ann,$PWD/a.fq)",
         "sed 's/tasks/side_inputs = [\"fifo\"], &/' show > side; cat b.fq > fifo & assay job submit --pipeline side a.fq",
     ] {
         let said = scene.bash(line).env_remove("ASSAY_TRUST_PIPE").succeed().expect_err(line).to_string();
         assert!(
-            said.contains("is a pipe") && said.contains("--from-command") != line.contains("side"),
+            said.contains("is a pipe")
+                && (said.contains("--from-command") || said.contains("to a file first")),
             "{said}"
         );
     }
@@ -38,6 +41,7 @@ fn a_pipe_is_refused_unless_it_is_trusted_and_then_every_receipt_that_rests_on_i
     let piped: JobStatus = serde_json::from_str(&scene.run("assay job status --json piped")).unwrap();
     assert!(says_so(&format!("assay job submit --pipeline whole dataset:{}", piped.dataset.unwrap())));
     assert!(says_so("assay job submit job:piped"));
+    assert!(says_so("assay job submit --trust-pipe @<(echo b.fq)"));
     assert!(says_so(&format!(
         "cat b.fq | ASSAY_TRUST_PIPE=1 assay job add {opened} --source 0 - >&2 && assay job close {opened}"
     )));

@@ -12,7 +12,7 @@ use super::{Download, Reply, SourceFailure, TaskSpool, stopped};
 
 /// A block should take long beside a round trip, and be a small loss. So its size follows the rate of the last.
 const BLOCK_TIME: Duration = Duration::from_secs(4);
-const FIRST_BLOCK_BYTES: u64 = 4 << 20;
+pub(super) const FIRST_BLOCK_BYTES: u64 = 4 << 20;
 const BLOCK_BYTES_MIN: u64 = 1 << 20;
 const BLOCK_BYTES_MAX: u64 = 30 << 20;
 
