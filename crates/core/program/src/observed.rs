@@ -19,7 +19,7 @@ pub struct Observed {
     /// Whether it is plain text from a server that told neither its size nor a checksum, so that nothing shows where it should end.
     #[serde(default)]
     pub may_end_early: bool,
-    /// Itself, or each of its members, if it is FASTA or FASTQ.
+    /// Itself, or each of its members, if that may have a mate.
     files: Vec<FileOfReads>,
 }
 

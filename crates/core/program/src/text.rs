@@ -123,6 +123,10 @@ impl<R: Records> Parser<'_, R> {
             (Some(b'@'), None | Some(SequenceFormat::Fastq)) => (self.first_read(), self.fastq()?),
             (Some(_), _) => return Err(self.malformed(self.line, unexpected)),
         };
+        // An assembly has no mate, and an import's record is charged for each name that it has.
+        if first.is_none() && reads > 0 && self.contents.is_first() {
+            return Ok((reads, Observed::default()));
+        }
         Ok((reads, Observed::of_reads(&self.contents.file.name, reads, first)))
     }
 
