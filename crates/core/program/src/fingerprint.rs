@@ -49,7 +49,7 @@ const NAME_BYTES_MAX: usize = 1024;
 /// A header line of FASTQ without its comment, and without the `/1` or `/2` of a mate. In FASTA the comment may be all that tells two
 /// samples apart.
 #[inline(always)]
-fn name(header: &[u8]) -> &[u8] {
+pub(crate) fn name(header: &[u8]) -> &[u8] {
     let header = &header[..header.len().min(NAME_BYTES_MAX)];
     if header.starts_with(b">") {
         return header;
@@ -73,7 +73,7 @@ impl Fingerprinter {
             Some(line) => (&text[header_bytes + 1..line.start - 1], &text[line.end + 1..text.len() - 1]),
             None => (&text[header_bytes + 1..text.len() - 1], &[][..]),
         };
-        self.sampler.get_or_insert_default().add_read(name, bases, qualities);
+        self.sampler.get_or_insert_default().add_read(&text[..header_bytes], name, bases, qualities);
         let after_plus = separator.map_or(text.len()..text.len(), |line| line.start + 1..line.end);
         let kept = if name.len() == header_bytes && after_plus.is_empty() {
             text
@@ -109,7 +109,7 @@ impl Fingerprinter {
             return;
         }
         let mut header = std::mem::take(&mut self.header);
-        self.sampler.get_or_insert_default().update_line(Line::Header, name(&header));
+        self.sampler.get_or_insert_default().update_line(Line::Header, &header);
         self.update(name(&header));
         header.clear();
         self.header = header;

@@ -10,6 +10,8 @@ use crate::{Fingerprint, InputSummary, ReadSample, Sha256, sample::SHARED_MIN};
 
 /// A key of a sample that more files have than this is no sign of a copy, but of numbered reads. It keeps a look-up's time bounded.
 const HOLDERS_MAX: usize = 4;
+/// So many stray reads show a file to be joined from many small ones. A few keys are equal by chance.
+const STRAYS_MIN: usize = 2 * SHARED_MIN;
 /// A new sample is compared with at most this many others, which have the most of its keys.
 const COMPARED_MAX: usize = 16;
 /// Once the index has this many keys, from 3,000 files, only the lowest eighth of each further sample is looked up and added.
@@ -25,7 +27,10 @@ pub struct SeenFiles<F> {
     marks: BTreeMap<Mark, u32>,
     /// Each key of a sample, with the places of the first members that have it.
     sampled: BTreeSet<(u64, u32)>,
+    /// The fingerprint of the latest member, that of the latest with each number of records, and the sum of all.
     last: Option<Fingerprint>,
+    last_by_count: BTreeMap<u64, Fingerprint>,
+    total: Option<Fingerprint>,
 }
 
 /// An earlier file that a new one repeats.
@@ -76,12 +81,18 @@ struct Member<F> {
     at: usize,
     /// The sum of the fingerprints of the members that seem to be parts of it.
     parts: Option<Fingerprint>,
+    /// How many reads of its sample other members have, too few to show anything in each.
+    strays: usize,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
     Fingerprint(Fingerprint),
+    /// Twice a fingerprint. It is the sum of all if that file is the join of the others.
+    Doubled(Fingerprint),
     Checksum(Sha256),
+    /// See [`ReadSample::bases_sum`].
+    Bases(u64, bool),
     /// A number of records, and whether the file lacks fingerprints.
     Count(u64, bool),
 }
@@ -89,7 +100,7 @@ enum Mark {
 impl<F: Deref<Target = InputSummary> + Clone> Member<F> {
     fn all_of(group: usize, file: F) -> impl Iterator<Item = Self> {
         let members = if file.records == 0 { 0 } else { file.fingerprints.len().max(1) };
-        (0..members).map(move |at| Self { group, file: file.clone(), at, parts: None })
+        (0..members).map(move |at| Self { group, file: file.clone(), at, parts: None, strays: 0 })
     }
 
     fn fingerprint(&self) -> Option<Fingerprint> {
@@ -112,7 +123,14 @@ impl<F: Deref<Target = InputSummary> + Clone> Member<F> {
 
 impl<F> Default for SeenFiles<F> {
     fn default() -> Self {
-        Self { members: Vec::new(), marks: BTreeMap::new(), sampled: BTreeSet::new(), last: None }
+        Self {
+            members: Vec::new(),
+            marks: BTreeMap::new(),
+            sampled: BTreeSet::new(),
+            last: None,
+            last_by_count: BTreeMap::new(),
+            total: None,
+        }
     }
 }
 
@@ -138,19 +156,36 @@ impl<F: Deref<Target = InputSummary> + Clone> SeenFiles<F> {
     }
 
     fn by_marks(&mut self, new: &Member<F>, is_kept: bool) -> Option<(Evidence, u32)> {
-        // Receipts have no samples, nor has what 0.9.0 stored. There a BAM is known only by the sum of two neighbours, its mates.
-        let mates = new.fingerprint().and_then(|it| Some(self.last.replace(it)?.plus(it)));
-        let fingerprints = [new.fingerprint(), mates].into_iter().flatten().map(Mark::Fingerprint);
-        let hashes = fingerprints.chain(new.file.sha256.filter(|_| new.at == 0).map(Mark::Checksum));
         let (records, is_unknown) = (new.file.records, new.file.lacks_fingerprints());
-        let doubts = [true, !is_unknown].map(|it| (Evidence::EqualCounts, Mark::Count(records, it)));
-        let found = hashes.clone().map(|mark| (Evidence::SameRecords, mark)).chain(doubts).find_map(
-            |(evidence, mark)| {
-                let &at = self.marks.get(&mark)?;
-                (self.members[at as usize].group != new.group).then_some((evidence, at))
-            },
-        );
-        for mark in hashes.chain([Mark::Count(records, is_unknown)]).filter(|_| is_kept) {
+        let mut hashes = Vec::from_iter(new.file.sha256.filter(|_| new.at == 0).map(Mark::Checksum));
+        let (mut sought, mut own) = (Vec::new(), vec![Mark::Count(records, is_unknown)]);
+        let mut joins_all = None;
+        if let Some(it) = new.fingerprint() {
+            // Receipts have no samples, nor has what 0.9.0 stored. There a BAM is known only by the sum of its two files of mates.
+            let mates = [self.last.replace(it), self.last_by_count.insert(records, it)];
+            hashes.splice(
+                ..0,
+                [it].into_iter()
+                    .chain(mates.into_iter().flatten().map(|mate| mate.plus(it)))
+                    .map(Mark::Fingerprint),
+            );
+            joins_all = self.members.len().checked_sub(1).filter(|_| self.total == Some(it));
+            let total = *self.total.insert(self.total.map_or(it, |total| total.plus(it)));
+            sought.push((Evidence::SameRecords, Mark::Doubled(total)));
+            own.push(Mark::Doubled(it.plus(it)));
+        }
+        // Two assemblies may well be equal, so one of the two must have qualities.
+        if let Some((sum, has_qualities)) = new.sample().and_then(ReadSample::bases_sum) {
+            sought.extend([true, !has_qualities].map(|it| (Evidence::SharedReads, Mark::Bases(sum, it))));
+            own.push(Mark::Bases(sum, has_qualities));
+        }
+        sought.extend([true, !is_unknown].map(|it| (Evidence::EqualCounts, Mark::Count(records, it))));
+        let sought = hashes.iter().map(|mark| (Evidence::SameRecords, mark.clone())).chain(sought);
+        let found = sought.filter_map(|(evidence, mark)| Some((evidence, *self.marks.get(&mark)?)));
+        let found = found.chain(joins_all.map(|at| (Evidence::SameRecords, at as u32)));
+        let found =
+            found.filter(|&(_, at)| self.members[at as usize].group != new.group).min_by_key(|it| it.0);
+        for mark in hashes.into_iter().chain(own).filter(|_| is_kept) {
             self.marks.entry(mark).or_insert(self.members.len() as u32);
         }
         found
@@ -175,8 +210,15 @@ impl<F: Deref<Target = InputSummary> + Clone> SeenFiles<F> {
             if old.is_completed_by(new) || new.is_completed_by(old) {
                 return Some((Evidence::SameRecords, at));
             }
-            let is_candidate = rank < COMPARED_MAX && weight >= SHARED_MIN;
-            (is_candidate && old.sample()?.shares_reads_with(new.sample()?))
+            if rank >= COMPARED_MAX || weight < SHARED_MIN {
+                return None;
+            }
+            let (ours, theirs) = (new.sample()?, old.sample()?);
+            let (is_shared, strays) =
+                (theirs.shares_reads_with(ours), ours.stray_reads_in(theirs).min(SHARED_MIN - 1));
+            old.strays += strays;
+            new.strays += strays;
+            (is_shared || strays > 0 && old.strays.max(new.strays) >= STRAYS_MIN)
                 .then_some((Evidence::SharedReads, at))
         };
         shared.into_iter().enumerate().filter_map(judge).min()

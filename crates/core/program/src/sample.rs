@@ -6,7 +6,7 @@
 mod lowest;
 mod sampler;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,14 @@ pub(crate) use self::sampler::Sampler;
 const BY_NAME_MAX: usize = 256;
 const BY_QUALITIES_MAX: usize = 64;
 /// What a stored sample takes besides its keys, at most.
-const FIXED_BYTES: usize = 20;
+const FIXED_BYTES: usize = 31;
 /// Fewer shared reads than this never show a copy: hashes are short, and mates may have a few bases in common.
 pub(crate) const SHARED_MIN: usize = 3;
+/// With fewer records, a file with qualities may be a consensus or a list of variants, whose names and bases recur in related samples.
+const READS_MIN: u64 = 500;
+const FIRST_MATES: u8 = 1;
+const SECOND_MATES: u8 = 2;
+const OTHER_READS: u8 = 4;
 
 /// Stands for the reads of one file, before any masking or trimming.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +34,10 @@ pub struct ReadSample {
     /// Chosen by the read's first qualities, if they vary enough to tell it from others, and marked with its first bases.
     by_qualities: Lowest,
     has_qualities: bool,
+    /// Which of [`FIRST_MATES`], [`SECOND_MATES`] and [`OTHER_READS`] the headers say that the file has.
+    sides: u8,
+    /// The sum of a hash of each read's first bases.
+    bases_sum: u64,
 }
 
 impl ReadSample {
@@ -69,7 +78,7 @@ impl ReadSample {
 
     /// An empty one for another slice of the same file, which spends no time on the reads that this one would drop.
     pub(crate) fn for_next_slice(&self) -> Self {
-        Self { by_name: self.by_name.emptied(), by_qualities: self.by_qualities.emptied(), ..*self }
+        Self { by_name: self.by_name.emptied(), by_qualities: self.by_qualities.emptied(), ..Self::default() }
     }
 
     /// Adds that of another slice of the same file.
@@ -77,12 +86,17 @@ impl ReadSample {
         self.by_name.add(&other.by_name, BY_NAME_MAX);
         self.by_qualities.add(&other.by_qualities, BY_QUALITIES_MAX);
         self.has_qualities |= other.has_qualities;
+        self.sides |= other.sides;
+        self.bases_sum = self.bases_sum.wrapping_add(other.bases_sum);
     }
 
     /// Its lowest keys, as many as a whole sample has divided by `divisor`, each with its weight as a sign of a copy.
     pub(crate) fn keys(&self, divisor: usize) -> impl Iterator<Item = (u64, usize)> {
         let by_name = self.by_name.keys.iter().take(BY_NAME_MAX / divisor);
         let keys = by_name.chain(self.by_qualities.keys.iter().take(BY_QUALITIES_MAX / divisor));
+        // A copy of an amplicon may have no mark of its original's.
+        let names = self.by_name.keys.iter().take(SHARED_MIN).filter(|key| key.is_of_unique_name());
+        let keys = keys.copied().chain(names.map(|key| key.unmarked()));
         keys.map(|key| (key.number(), if key.is_of_unique_name() { SHARED_MIN } else { 1 }))
     }
 
@@ -96,31 +110,70 @@ impl ReadSample {
         self.shares_names_with(other) || self.shares_qualities_with(other)
     }
 
+    /// What is left of its reads if they lose their names and qualities, if they are so many and so varied that no other sample has
+    /// just those. Also whether it has qualities.
+    pub(crate) fn bases_sum(&self) -> Option<(u64, bool)> {
+        let marks = BTreeSet::from_iter(self.by_name.keys.iter().map(|key| key.mark()));
+        (self.by_name.reads() >= READS_MIN && marks.len() > 2 * SHARED_MIN)
+            .then_some((self.bases_sum, self.has_qualities))
+    }
+
+    /// Whether over a quarter of its reads are in it twice, under a name that is unique.
+    pub fn repeats_itself(&self) -> bool {
+        let twice = |keys: &[Key]| {
+            keys.windows(2).find(|two| two[0] == two[1] && two[0].mark() != 0).map(|two| two[0])
+        };
+        let mut names = Namesakes::of(self.by_name.by_choice().map(twice));
+        if !self.has_only_a_side_of(self) {
+            names.drop_primers();
+        }
+        names.suffice(SHARED_MIN, Key::is_of_unique_name)
+    }
+
+    /// How many unique names both have, if all those are of the same reads. One file's reads may be spread over thousands of others.
+    pub(crate) fn stray_reads_in(&self, other: &Self) -> usize {
+        let names = self.namesakes_in(other, |key, namesake| key == namesake);
+        if names.agreeing.len() < names.count { 0 } else { names.count_of(Key::is_of_unique_name) }
+    }
+
     /// Mates share their names, but read opposite strands. So over a quarter of the namesakes must have the same mark.
     fn shares_names_with(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.by_name, &other.by_name);
-        let mut agreeing = BTreeMap::<u64, Vec<Key>>::new();
-        let mut namesakes = 0;
-        for keys in ours.by_choice().filter(|keys| theirs.has_choice_of(keys[0])) {
-            namesakes += 1;
-            if let Some(&key) = keys.iter().find(|&&key| key.mark() != 0 && theirs.has(key)) {
-                agreeing.entry(key.mark()).or_default().push(key);
-            }
+        let are_no_mates = self.has_only_a_side_of(other) || other.has_only_a_side_of(self);
+        // An amplicon's reads have a few marks, which trimming may change all at once.
+        let are_amplicons = |key: Key, namesake: Key| {
+            key.is_of_unique_name()
+                && namesake.mark() != 0
+                && !ours.is_rarely_marked_as(key)
+                && !theirs.is_rarely_marked_as(namesake)
+        };
+        let mut names = self.namesakes_in(other, |key, namesake| {
+            key == namesake || are_no_mates && are_amplicons(key, namesake)
+        });
+        if !are_no_mates {
+            names.drop_primers();
         }
-        let mut agreeing = Vec::from_iter(agreeing.into_values());
-        agreeing.sort_by_key(Vec::len);
-        // Both mates may begin with one primer, and end in its reverse complement.
-        for _ in 0..2 {
-            namesakes -= agreeing.pop_if(|keys| keys.len() > 1).map_or(0, |keys| keys.len());
-        }
-        let (unique, mut common): (Vec<Key>, _) =
-            agreeing.iter().flatten().partition(|key| key.is_of_unique_name());
-        // Reads that are merely numbered agree by chance wherever one sequence abounds, as in amplicons.
-        common.retain(|&key| ours.is_rarely_marked_as(key) && theirs.is_rarely_marked_as(key));
         // Related assemblies, and lists of genes, have the same sequences under the same names.
-        let are_reads = self.has_qualities || other.has_qualities;
-        unique.len() >= SHARED_MIN + namesakes / 4
-            || are_reads && common.len() >= 2 * SHARED_MIN + namesakes / 4
+        let are_reads = [self, other].iter().any(|it| it.has_qualities && it.by_name.reads() >= READS_MIN);
+        // Reads that are merely numbered agree by chance wherever one sequence abounds.
+        let is_rare = |key| ours.is_rarely_marked_as(key) && theirs.is_rarely_marked_as(key);
+        names.suffice(SHARED_MIN, Key::is_of_unique_name)
+            || are_reads && names.suffice(2 * SHARED_MIN, is_rare)
+    }
+
+    fn namesakes_in(&self, other: &Self, agree: impl Fn(Key, Key) -> bool) -> Namesakes {
+        Namesakes::of(self.by_name.by_choice().filter_map(|keys| {
+            let namesakes = Some(other.by_name.chosen_as(keys[0])).filter(|keys| !keys.is_empty())?;
+            let agrees = |key: &Key| {
+                key.mark() != 0 && namesakes.iter().take(3).any(|&namesake| agree(*key, namesake))
+            };
+            Some(keys.iter().copied().find(agrees))
+        }))
+    }
+
+    /// Whether all its reads are first mates, or all second ones, and `other` has such reads too.
+    fn has_only_a_side_of(&self, other: &Self) -> bool {
+        matches!(self.sides, FIRST_MATES | SECOND_MATES) && self.sides & other.sides != 0
     }
 
     /// However deep a library is, a given read is in it exactly once with a chance of at most 1/e. So over half of one file's such reads
@@ -130,5 +183,40 @@ impl ReadSample {
         let (our_singles, their_singles) = (ours.singles_beside(theirs), theirs.singles_beside(ours));
         let shared = our_singles.iter().filter(|key| their_singles.binary_search(key).is_ok()).count();
         shared >= SHARED_MIN + our_singles.len().min(their_singles.len()).div_ceil(2)
+    }
+}
+
+/// The names that two files both have.
+struct Namesakes {
+    count: usize,
+    /// A key for each whose reads seem to be the same.
+    agreeing: Vec<Key>,
+}
+
+impl Namesakes {
+    fn of(names: impl Iterator<Item = Option<Key>>) -> Self {
+        let names = Vec::from_iter(names);
+        Self { count: names.len(), agreeing: names.into_iter().flatten().collect() }
+    }
+
+    /// Forgets those with the two commonest marks. Both mates may begin with one primer, and end in its reverse complement.
+    fn drop_primers(&mut self) {
+        let mut counts = BTreeMap::<u64, usize>::new();
+        self.agreeing.iter().for_each(|key| *counts.entry(key.mark()).or_default() += 1);
+        let mut counts = Vec::from_iter(counts.into_iter().filter(|&(_, count)| count > 1));
+        counts.sort_by_key(|&(_, count)| count);
+        for &(mark, count) in counts.iter().rev().take(2) {
+            self.agreeing.retain(|key| key.mark() != mark);
+            self.count -= count;
+        }
+    }
+
+    fn count_of(&self, is_evidence: impl Fn(Key) -> bool) -> usize {
+        self.agreeing.iter().filter(|&&key| is_evidence(key)).count()
+    }
+
+    /// Whether `least` agree, and a further quarter.
+    fn suffice(&self, least: usize, is_evidence: impl Fn(Key) -> bool) -> bool {
+        self.count_of(is_evidence) >= least + self.count / 4
     }
 }

@@ -63,8 +63,8 @@ fn mates_in_two_sources() {
 }
 
 #[test]
-fn renamed_fasta_counts_twice() {
-    expect_failure("renamed-fasta-counts-twice", "counted twice");
+fn renamed_part_counts_twice() {
+    expect_failure("renamed-part-counts-twice", "counted twice");
 }
 
 #[test]
@@ -105,4 +105,9 @@ fn replaced_disk_had_last_good_copy() {
 #[test]
 fn one_lie_fails_scratch_job() {
     expect_failure("one-lie-fails-scratch-job", "fit on no notary");
+}
+
+#[test]
+fn sum_counts_trimmed_copy() {
+    expect_failure("sum-counts-trimmed-copy", "every read twice");
 }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{bail, ensure};
 use assay_api::{DatasetContents, Upload, notary::Measured};
 use assay_dataflow::JobId;
-use assay_program::{Evidence, InputSummary, Repeat, SeenFiles};
+use assay_program::{Evidence, InputSummary, ReadSample, Repeat, SeenFiles};
 
 use crate::{LocalFile, input::names};
 
@@ -113,6 +113,11 @@ impl FilesRead {
                 None if names::is_stored(file.name.as_ref()) => Place::Stored,
                 _ => Place::Unknown,
             };
+            ensure!(
+                !file.samples.iter().any(ReadSample::repeats_itself),
+                "{} has many reads twice, under one name, so some input is given more than once. {ADVICE}",
+                file.name
+            );
             if let Some(evidence) = SeenFiles::within(file) {
                 bail!("{}. {ADVICE}", evidence.describe(&format!("a file within {}", file.name), "another"));
             }

@@ -26,6 +26,10 @@ impl Key {
         u64::from_be_bytes(self.0)
     }
 
+    pub fn unmarked(self) -> Self {
+        Self((self.number() - self.mark()).to_be_bytes())
+    }
+
     pub fn choice(self) -> u64 {
         self.number() >> CHOICE_SHIFT
     }
@@ -85,12 +89,18 @@ impl Lowest {
         self.keys.truncate(self.keys.partition_point(|key| key.choice() < self.limit));
     }
 
+    /// About how many reads it was chosen from.
+    pub fn reads(&self) -> u64 {
+        (self.keys.len() as u64).saturating_mul(NO_LIMIT) / self.limit.max(1)
+    }
+
     pub fn has(&self, key: Key) -> bool {
         self.keys.binary_search(&key).is_ok()
     }
 
-    pub fn has_choice_of(&self, key: Key) -> bool {
-        self.keys.binary_search_by_key(&key.choice(), |it| it.choice()).is_ok()
+    pub fn chosen_as(&self, key: Key) -> &[Key] {
+        let rest = &self.keys[self.keys.partition_point(|it| it.choice() < key.choice())..];
+        &rest[..rest.iter().take_while(|it| it.choice() == key.choice()).count()]
     }
 
     pub fn by_choice(&self) -> impl Iterator<Item = &[Key]> {

@@ -1,10 +1,10 @@
-//! Takes a [`ReadSample`] while a file is parsed. Most reads cost two short hashes, and nothing more.
+//! Takes a [`ReadSample`] while a file is parsed. Most reads cost three short hashes, and nothing more.
 
 use memchr::memchr2;
 use twox_hash::XxHash3_64;
 
-use super::{BY_NAME_MAX, BY_QUALITIES_MAX, Key, ReadSample};
-use crate::text::Line;
+use super::{BY_NAME_MAX, BY_QUALITIES_MAX, FIRST_MATES, Key, OTHER_READS, ReadSample, SECOND_MATES};
+use crate::{fingerprint, text::Line};
 
 /// The length of the k-mer that marks a read. Mates that run into their adapters share up to 19 bases.
 const MARK_BASES: usize = 20;
@@ -27,18 +27,26 @@ impl Sampler {
         Self { sample, ..Self::default() }
     }
 
-    /// `name` has its `>` or `@`. FASTA has no `qualities`.
+    /// `name` is the start of `header` that a fingerprint has. FASTA has no `qualities`.
     #[inline(always)]
-    pub fn add_read(&mut self, name: &[u8], bases: &[u8], qualities: &[u8]) {
-        let name = match name {
-            [b'>', title @ ..] => match &title[..memchr2(b' ', b'\t', title).unwrap_or(title.len())] {
-                [name @ .., b'/', b'1' | b'2'] | name => name,
-            },
-            [_, name @ ..] | name => name,
-        };
-        let hash = XxHash3_64::oneshot(name);
+    pub fn add_read(&mut self, header: &[u8], name: &[u8], bases: &[u8], qualities: &[u8]) {
         // BAM cannot hold an empty read.
-        if self.sample.by_name.wants(hash) && !bases.is_empty() {
+        if bases.is_empty() {
+            return;
+        }
+        let (name, bases) = (
+            if name.starts_with(b">") { first_word(name) } else { name },
+            &bases[..bases.len().min(SEARCHED_BASES)],
+        );
+        self.sample.sides |= match header[name.len()..] {
+            [b'/', b'1', ..] | [b' ', b'1', b':', ..] => FIRST_MATES,
+            [b'/', b'2', ..] | [b' ', b'2', b':', ..] => SECOND_MATES,
+            _ => OTHER_READS,
+        };
+        self.sample.bases_sum = self.sample.bases_sum.wrapping_add(XxHash3_64::oneshot(bases));
+        let name = name.get(1..).unwrap_or_default();
+        let hash = XxHash3_64::oneshot(name);
+        if self.sample.by_name.wants(hash) {
             self.sample.by_name.push(Key::new(hash, is_unique(name), least_kmer(bases)), BY_NAME_MAX);
         }
         if !qualities.is_empty() {
@@ -52,7 +60,7 @@ impl Sampler {
         }
     }
 
-    /// Takes the next stretch of a read. Of its first line that is only the name.
+    /// Takes the next stretch of a read.
     pub fn update_line(&mut self, line: Line, text: &[u8]) {
         let (piece, most) = match line {
             Line::Header => (&mut self.pieces[0], usize::MAX),
@@ -65,7 +73,7 @@ impl Sampler {
 
     pub fn end_record(&mut self) {
         let mut pieces = std::mem::take(&mut self.pieces);
-        self.add_read(&pieces[0], &pieces[1], &pieces[2]);
+        self.add_read(&pieces[0], fingerprint::name(&pieces[0]), &pieces[1], &pieces[2]);
         pieces.iter_mut().for_each(Vec::clear);
         self.pieces = pieces;
     }
@@ -73,6 +81,14 @@ impl Sampler {
     pub fn finish(mut self) -> ReadSample {
         self.sample.shrink_to(ReadSample::BYTES_MAX);
         self.sample
+    }
+}
+
+/// Without the `/1` or `/2` of a mate.
+#[inline(always)]
+fn first_word(header: &[u8]) -> &[u8] {
+    match &header[..memchr2(b' ', b'\t', header).unwrap_or(header.len())] {
+        [name @ .., b'/', b'1' | b'2'] | name => name,
     }
 }
 
@@ -89,7 +105,7 @@ fn least_kmer(bases: &[u8]) -> Option<u64> {
     /// The lower bit of each base.
     const LOWER: u64 = KMER_BITS / 3;
     let (mut least, mut packed, mut run) = (u64::MAX, 0u64, 0);
-    for &base in &bases[..bases.len().min(SEARCHED_BASES)] {
+    for &base in bases {
         let code = base >> 1 & 3;
         run = (run + 1) * usize::from(base & !b' ' == b"ACTG"[usize::from(code)]);
         packed = (packed << 2 | u64::from(code)) & KMER_BITS;

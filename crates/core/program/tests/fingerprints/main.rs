@@ -84,9 +84,13 @@ fn a_file_that_has_both_mates_repeats_their_two_files() {
     let [first, second, both, other] =
         ["@a 1\nAC\n+\nII\n", "@a 2\nGT\n+\nII\n", "@a/1\nAC\n+\nII\n@a/2\nGT\n+\nII\n", "@b\nAC\n+\nII\n"]
             .map(read);
-    for files in
-        [[&first, &second, &other, &both], [&both, &other, &first, &second], [&other, &both, &second, &first]]
-    {
+    let joined = read("@c\nAC\n+\nII\n@d\nGT\n+\nII\n");
+    for files in [
+        [&first, &second, &other, &both],
+        [&first, &joined, &second, &both],
+        [&both, &other, &first, &second],
+        [&other, &both, &second, &first],
+    ] {
         assert!(SeenFiles::shared_by(files.map(Clone::clone).chunks(1)).is_some());
     }
     assert_eq!(SeenFiles::shared_by([first, second, other].chunks(1)), None);

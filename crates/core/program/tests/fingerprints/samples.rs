@@ -51,7 +51,7 @@ fn sequence(genome_bases: usize, prefix: &str, seed: u64) -> [Vec<Read>; 2] {
 
 fn fastq<'a>(reads: impl IntoIterator<Item = &'a Read>) -> InputSummary {
     read(String::from_iter(
-        reads.into_iter().map(|it| format!("@{} 1:N\n{}\n+\n{}\n", it.name, it.bases, it.qualities)),
+        reads.into_iter().map(|it| format!("@{}\n{}\n+\n{}\n", it.name, it.bases, it.qualities)),
     ))
 }
 
@@ -88,6 +88,7 @@ fn a_trimmed_filtered_renamed_or_joined_copy_is_found() {
             fastq(first.iter().step_by(10)),
             fastq(&changed(&first, |it| it.name.insert(0, 'x'))),
             fastq(&changed(&first, |it| it.qualities = "?".repeat(150))),
+            fasta(&changed(&first, |it| it.name.insert(0, 'x'))),
             fastq(first.iter().chain(&second).chain(&lane).skip(1)),
         ];
         for (at, copy) in copies.iter().enumerate() {
@@ -125,9 +126,38 @@ fn mates_that_begin_with_one_primer_are_no_copies() {
 fn related_assemblies_are_no_copies_but_a_file_that_joins_others_is() {
     let [contigs, _] = sequence(100_000, "contig_", 1);
     assert_eq!(evidence(&[&fasta(&contigs), &fasta(&contigs[1..])]), None);
+    let consensus = |letter: &str| fastq(&changed(&contigs[..100], |it| it.qualities = letter.repeat(150)));
+    assert_eq!(evidence(&[&consensus("I"), &consensus("J")]), None);
     let ([one, two, three], other) =
         ([0, 1, 2].map(|at| fasta(&contigs[at * 1000..][..1000])), read(">a\nAC\n"));
     assert_eq!(evidence(&[&one, &other, &two, &fasta(&contigs), &three]), Some(Evidence::SameRecords));
+}
+
+#[test]
+fn a_file_that_joins_thousands_or_has_its_reads_twice_is_found() {
+    let ([reads, mates], other) = (sequence(100_000, "SRR1.", 1), read(">a\nAC\n"));
+    let mut files = Vec::from_iter(reads.chunks(1).map(fastq).chain([other]));
+    files.push(fastq(&reads));
+    assert_eq!(evidence(&Vec::from_iter(&files)), Some(Evidence::SharedReads));
+    let [contigs, _] = sequence(100_000, "contig_", 1);
+    let files = Vec::from_iter(contigs.chunks(5).chain([&contigs[..]]).map(fasta));
+    assert_eq!(evidence(&Vec::from_iter(&files)), Some(Evidence::SameRecords));
+
+    assert!(fastq(reads.iter().chain(&reads[..1500])).samples[0].repeats_itself());
+    assert!(!fastq(reads.iter().chain(&mates)).samples[0].repeats_itself());
+}
+
+#[test]
+fn an_amplicon_without_its_primers_is_a_copy_and_its_mate_is_none() {
+    let [first, second] = sequence(200, &format!("{ILLUMINA}1:"), 1);
+    let [first, second] =
+        [(first, " 1:N"), (second, " 2:N")].map(|(reads, side)| changed(&reads, |it| it.name += side));
+    for cut in [0..75, 75..150] {
+        let trimmed =
+            changed(&first, |it| (it.bases, it.qualities) = (it.bases[cut.clone()].into(), "F".repeat(75)));
+        assert_eq!(evidence(&[&fastq(&first), &fastq(&trimmed)]), Some(Evidence::SharedReads));
+    }
+    assert_eq!(evidence(&[&fastq(&first), &fastq(&second)]), None);
 }
 
 #[test]
