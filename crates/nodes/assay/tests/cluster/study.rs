@@ -58,7 +58,7 @@ fn the_commands_of_the_scientists_guide_run_a_whole_study() {
     let sheet = study.split("```").nth(1).unwrap().strip_prefix("csv\n").unwrap();
     fs::write(folder.path().join("april.csv"), sheet).unwrap();
     shell(
-        "mkdir march april; assay lab reads --bases 1M --out march/{1,2}.fq.gz april/{harbour,marsh}_{1,2}.fq.gz",
+        "mkdir march april; assay lab reads --bases 900K --out march/{1,2}.fq.gz april/{harbour,marsh}_{1,2}.fq.gz",
     );
     shell("(echo '>amoA'; gzip -dc march/1.fq.gz | sed -n 2p) > genes.fa");
 
