@@ -35,7 +35,7 @@ It misses mates in two sources of one job, or a sheet's mate that was counted ea
 | In a reply | MD5 and SHA-256 in the headers of the RFCs, Google, Azure, Amazon and Artifactory | An `ETag`, which need not be an MD5. CRCs. Any checksum of an encoded reply. |
 
 A notary takes the headers of the replies that it gets anyway. A `HEAD` for each file would add half to the requests for small files, so only one of over 4 MiB gets that. A file that has a checksum is not read in shares.
-Amazon sends its checksums only to a request with a signed header that `object_store` cannot add, so for S3 itself a sheet must state them.
+Amazon sends its checksums only when asked, which a notary does for `s3://`. That was tried only against mocks. A signed `https://` address cannot take the header.
 
 A tar's list may come last, so every member is hashed in both ways. A zip's directory tells whether that is needed.
 

@@ -8,6 +8,7 @@ use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
 };
+use reqwest::header::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -64,7 +65,11 @@ impl Bucket {
 
     /// Sends no request. A listed key that has [`ODD_KEY_MARK`](crate::ODD_KEY_MARK) in it cannot be read.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, Error> {
-        Ok(self.build(self.builder()?)?)
+        // Amazon states an object's checksum only when asked.
+        let asking = (HeaderName::from_static("x-amz-checksum-mode"), HeaderValue::from_static("ENABLED"));
+        Ok(self.build(
+            self.builder_with(ClientOptions::new().with_default_headers([asking].into_iter().collect()))?,
+        )?)
     }
 
     fn build(&self, builder: AmazonS3Builder) -> Result<Arc<AmazonS3>, Error> {
@@ -80,11 +85,15 @@ impl Bucket {
     }
 
     fn builder(&self) -> Result<AmazonS3Builder, Error> {
+        self.builder_with(ClientOptions::new())
+    }
+
+    fn builder_with(&self, options: ClientOptions) -> Result<AmazonS3Builder, Error> {
         // An error only says that the process has chosen a provider already.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let is_plain = self.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
-        let options = ClientOptions::new()
+        let options = options
             .with_allow_http(is_plain)
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_timeout_disabled()

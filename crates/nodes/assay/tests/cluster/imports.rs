@@ -49,6 +49,7 @@ struct Request {
     query: String,
     range: Option<(usize, usize)>,
     user_agent: String,
+    asks_for_checksum: bool,
 }
 
 #[derive(Default)]
@@ -126,6 +127,7 @@ fn answer(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         is_head: lines[0].starts_with("HEAD"),
         key: path.strip_prefix("/lab/").unwrap_or_default().into(),
         query: query.into(),
+        asks_for_checksum: lines.iter().any(|line| line == "x-amz-checksum-mode: ENABLED"),
         user_agent: lines.iter().filter_map(|line| line.strip_prefix("user-agent: ")).collect(),
         range: range.map(|(first, last)| (first.parse().unwrap(), last.parse().unwrap())),
     };

@@ -16,10 +16,12 @@ fn a_reply_is_held_to_its_servers_checksum_and_one_with_no_size_needs_its_submit
         for url in site.urls() {
             let submit = || cluster.command(["job", "submit", "--key", &url, &url]).succeed();
             let state = |is_flipped: bool| {
-                let stated = stated.clone();
+                let (stated, is_bucket) = (stated.clone(), url.starts_with("s3:"));
                 site.set(move |request, reply| {
                     // A checksum of the body comes with no range of the larger file.
-                    if request.range.is_none() || header != "content-md5" {
+                    if (request.range.is_none() || header != "content-md5")
+                        && request.asks_for_checksum == is_bucket
+                    {
                         reply.headers.insert(header, stated.clone());
                     }
                     let is_start = request.range.is_some_and(|(first, _)| first == 0);
