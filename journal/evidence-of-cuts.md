@@ -39,7 +39,16 @@ Amazon sends its checksums only when asked, which a notary does for `s3://`. Tha
 
 A tar's list may come last, so every member is hashed in both ways. A zip's directory tells whether that is needed.
 
-COSTS
+These are of `assay reference --threads 4` on 150 Mbases, with the optimised development build, on four cores of a very busy machine. The forms took turns, five times. The table has the median wall time, its range, and the median CPU time, in seconds.
+
+| | With nothing to hash | Hashed |
+|---|---|---|
+| `.fq`, 313 MB, and with its MD5 beside it | 1.32 (1.20 to 1.68), 3.11 | 2.12 (2.02 to 2.81), 4.10 |
+| `.fq.gz`, 59 MB, likewise | 1.84 (1.23 to 2.52), 3.54 | 1.72 (1.55 to 1.87), 3.66 |
+| A tar of the `.fq.gz` | | 1.71 (1.33 to 3.24), 3.45 |
+| A `.tar.gz` of the `.fq` | | 2.37 (2.26 to 2.66), 4.30 |
+
+So the cost follows the bytes that are hashed, at about 3 ns each. It is within the noise for compressed files and members. It adds a quarter to a third to the CPU for plain ones, and one core then limits each file or archive.
 
 ## Zeros
 
