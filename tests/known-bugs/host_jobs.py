@@ -3,7 +3,7 @@ from __future__ import annotations
 
 import random
 
-from hosts import UNITS, ask, fetch, on, submit, wait
+from hosts import UNITS, ask, fetch, on, submit, wait, worker
 from lib import need, reference
 
 
@@ -31,3 +31,18 @@ def crash(*hosts: int) -> None:
 def empty_disk(*hosts: int) -> None:
     for n in hosts:
         on(n, "rm -rf /var/lib/assay/*")
+
+
+def short_reads(name: str, bases: int, genome: int | None = None) -> str:
+    """FASTQ from a random genome."""
+    draw, genome = random.Random(name), genome or max(bases // 5, 1000)
+    text = draw.randbytes(genome).translate(b"ACGT" * 64)
+    with open(name, "wb") as out:
+        for number in range(bases // 150):
+            at = draw.randrange(genome - 150)
+            out.write(b"@%d\n%s\n+\n%s\n" % (number, text[at:at + 150], b"I" * 150))
+    return name
+
+
+def small_worker(name: str) -> None:
+    worker(name, "--priority", "normal", "--no-page", command=("worker", "run", "--cores", "1", "--upload", "unlimited", "--download", "unlimited"))

@@ -111,3 +111,53 @@ fn one_lie_fails_scratch_job() {
 fn sum_counts_trimmed_copy() {
     expect_failure("sum-counts-trimmed-copy", "every read twice");
 }
+
+#[test]
+fn own_results_block_scratch_job() {
+    expect_failure("own-results-block-scratch-job", "no progress for");
+}
+
+#[test]
+fn lost_pcs_stall_scratch_job() {
+    expect_failure("lost-pcs-stall-scratch-job", "no progress for");
+}
+
+#[test]
+fn lost_pcs_fail_scratch_job() {
+    expect_failure("lost-pcs-fail-scratch-job", "Job ");
+}
+
+#[test]
+fn output_that_fits_nowhere_loops() {
+    expect_failure("output-that-fits-nowhere-loops", "of CPU in the last");
+}
+
+#[test]
+fn upload_waits_for_its_own_mappers() {
+    expect_failure("upload-waits-for-its-own-mappers", "has stood still");
+}
+
+#[test]
+fn many_submitters_restart_worker() {
+    expect_failure("many-submitters-restart-worker", "the worker restarted");
+}
+
+#[test]
+fn fetch_only_discards_kept_files() {
+    expect_failure("fetch-only-discards-kept-files", "were kept");
+}
+
+#[test]
+fn short_outage_remakes_every_output() {
+    expect_failure("short-outage-remakes-every-output", "outputs made again");
+}
+
+#[test]
+fn brief_absence_cuts_job_into_passes() {
+    expect_failure("brief-absence-cuts-job-into-passes", "outputs made again");
+}
+
+#[test]
+fn lone_notary_of_a_site_holds_up_jobs() {
+    expect_failure("lone-notary-of-a-site-holds-up-jobs", "has not ended");
+}
