@@ -6,7 +6,7 @@
 
 | Option | Why not |
 |---|---|
-| Refuse without `--delete-older`, as `retention set` does | A withdrawal must take effect at once, and its owner may not change the period. A grid in format 8 does refuse, since its log must replay as before. |
+| Refuse without `--delete-older`, as `retention set` does | A withdrawal must take effect at once, and its owner may not change the period. A grid in format 8 must replay its log as before, so it does refuse once half the period has passed, and the activation restarts the age of whatever was withdrawn. Our first guard refused only in the last minute, and an independent check lost a study to that. |
 | A grace of an hour or a day | It is one more number, and too short for somebody. |
 | Keep a hidden version protected for ever | A version that really was withdrawn would never expire, and no command names one version. |
 

@@ -1,7 +1,7 @@
 # Each published version has its own citation
 
 - **Problem.** [One page served all of a study's versions](bugs/later-version-changes-citation.md), so a later one changed how an earlier one was cited.
-- **Decision.** Format 9 keeps a page for each version, with its date, until the study is deleted. A new version takes what is left out from the nearest earlier one, and the command prints the outcome. A title, authors, licence or DOI that was once public changes only with `--correct`.
+- **Decision.** Format 9 keeps a page for each version, with its date, until the study is deleted. A new version takes what is left out from the nearest earlier one, [but no withdrawn description](bugs/withdrawn-description-returns.md), and the command prints the outcome. A title, authors, licence or DOI that was once public changes only with `--correct`.
 - **Status.** Current: [`ledger/study/publication`](../crates/core/ledger/src/study/publication.rs).
 
 | Option | Why not |

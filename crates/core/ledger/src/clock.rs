@@ -13,7 +13,7 @@ use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Ending, Job, Ledger, Outcome, Refusal, Retention,
+    Barrable, Change, Ending, Job, Ledger, Outcome, Refusal, Retention,
     dataset::{Dataset, DatasetId},
 };
 
@@ -154,10 +154,21 @@ impl Ledger {
         }
     }
 
-    /// Whether the next ticks would delete this job's result if it were not published. Only a format before 9 does that.
-    pub fn would_expire_at_once(&self, id: JobId) -> bool {
-        let age = self.age_of(DatasetId::Result(id)).saturating_add(self.tick_period().unwrap_or_default());
-        self.format() < 9 && self.period_in_force().is_some_and(|period| age >= period)
+    /// Whether this job's result would have less than half a period left if it were not published. Only a format before 9 does that.
+    pub fn would_expire_soon(&self, id: JobId) -> bool {
+        let age = self.age_of(DatasetId::Result(id));
+        self.format() < 9 && self.period_in_force().is_some_and(|period| age >= period / 2)
+    }
+
+    /// Gives a whole period to the results that may have lost their protection in an earlier format.
+    pub(crate) fn migrate_ages(&mut self) {
+        let was_published = |id| self.added.standings.contains_key(&Barrable::Result(id));
+        let of_studies =
+            self.studies().filter(|study| was_published(study.id)).flat_map(|study| study.jobs());
+        let jobs = self.jobs().map(|job| job.id).filter(|&id| was_published(id)).chain(of_studies);
+        for id in Vec::from_iter(jobs.filter(|&id| self.job(id).is_some_and(|job| self.can_expire(job)))) {
+            self.datasets.touch(DatasetId::Result(id));
+        }
     }
 
     /// Begins an open upload's week afresh.

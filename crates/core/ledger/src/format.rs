@@ -214,7 +214,10 @@ impl Ledger {
                 6 => self.migrate_to_6(),
                 7 => {}
                 8 => self.added_in_8.first_job = self.job_count,
-                9 => self.migrate_study_rows(),
+                9 => {
+                    self.migrate_study_rows();
+                    self.migrate_ages();
+                }
                 _ => unreachable!("every format has a migration"),
             }
             self.format = ActiveFormat(next);

@@ -73,7 +73,7 @@ fn the_samples_of_a_withdrawn_study_get_a_whole_period_but_old_logs_replay_as_th
         let mut grid = Grid::with_two_versions(format);
         [1, 2].into_iter().for_each(|version| grid.publish_version(version, "March", 0));
         grid.let_pass(2 * PERIOD);
-        assert_eq!(grid.ledger.would_expire_at_once(JobId(1)), format == 8);
+        assert_eq!(grid.ledger.would_expire_soon(JobId(1)), format == 8);
         grid.on_study(StudyAction::Unpublish(STUDY));
         if format == 8 {
             grid.let_pass(0);
@@ -153,4 +153,17 @@ fn a_list_that_missed_a_withdrawal_learns_of_it_after_the_study_is_deleted() {
         grid.ledger.due_recall(&subject, public.barred_over_any_list()).is_none(),
         "it would be logged for ever"
     );
+}
+
+#[test]
+fn what_was_withdrawn_before_the_activation_gets_a_whole_period_from_then() {
+    let mut grid = Grid::with_two_versions(8);
+    grid.run(3, 0);
+    grid.publish_version(1, "March", 0);
+    grid.let_pass(PERIOD / 3);
+    assert!(!grid.ledger.would_expire_soon(JobId(1)));
+    grid.on_study(StudyAction::Unpublish(STUDY));
+    grid.activate(9);
+    grid.expect_whole_period(|grid| grid.has_result(1) && !grid.has_result(3));
+    assert!(!grid.has_result(1));
 }

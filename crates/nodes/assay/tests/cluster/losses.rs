@@ -58,6 +58,20 @@ fn a_lost_sample_is_not_counted_its_deleted_reads_go_and_the_advised_job_mends_i
     fetch(&cluster, job);
 }
 
+#[test]
+fn a_sheet_keeps_a_samples_lost_reads_again() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let job = add_samples(&cluster, &[("ann", &reads)]).unwrap().samples[0].job.unwrap();
+    cluster.kill("notary-0");
+    fs::remove_dir_all(cluster.node("notary-0").unwrap().dir.join(format!("store/{job}/input"))).unwrap();
+    cluster.restart("notary-0").unwrap();
+    until("the loss", TIMEOUT, || Ok(cluster.status(job)?.activity.dataset_lost.then_some(()))).unwrap();
+    assert_eq!(block_on(cluster.client().study("march")).unwrap().samples[0].dataset, None);
+
+    add_samples(&cluster, &[("ann", &reads)]).unwrap();
+    reads.expect_result(&cluster, cluster.submit(["study:march"]).unwrap());
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_store_on_a_disk_of_its_own_is_probed_and_measured() {

@@ -50,7 +50,7 @@ fn a_published_version_keeps_its_citation_and_taking_a_sample_back_deletes_no_ot
         assert!(run(&cluster, &format!("study publish march@1 {change}")).unwrap_err().contains("--correct"));
     }
     run(&cluster, "study publish march@1 --description Tides").unwrap();
-    run(&cluster, "study publish march --title Later --correct").unwrap();
+    run(&cluster, "study publish march --title Later --description Donors --correct").unwrap();
     assert_eq!((cited(1).unwrap(), &*cited(2).unwrap().0), (first.clone(), "Later"));
 
     // Both results become old enough for the end of their protection to show in the time that they have left.
@@ -74,6 +74,10 @@ fn a_published_version_keeps_its_citation_and_taking_a_sample_back_deletes_no_ot
     assert!(published_at >= withdrawn_at && cited(1).is_none() && cited(2).is_none());
     run(&cluster, "study publish march@1").unwrap();
     assert_eq!(cited(1).unwrap(), first);
+    for version in [1, 3] {
+        let page = public::<PublicStudy>(&cluster, &format!("studies/{id}@{version}")).unwrap().page;
+        assert_eq!(page.description, "", "it was withdrawn");
+    }
 }
 
 #[test]

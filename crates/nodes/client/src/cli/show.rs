@@ -346,7 +346,7 @@ fn store_health(
         let disks = count(unread_disks, "disk");
         lines += &format!("The copies on {disks} are still being read back. Take no disk away.\n");
     } else if lost_jobs > 0 {
-        lines += "Take no disk away until those files are restored, or their jobs deleted.\n";
+        lines += "Take no disk away until those files are restored, or each result or dataset that those lists mark is deleted.\n";
     } else {
         lines += "Not every notary has confirmed its copies. Take no disk away.\n";
     }

@@ -107,7 +107,11 @@ pub(crate) async fn save_at_majority(shared: &Shared) -> Result<(), Problem> {
     while saved < majority(config.raft_members().count())
         && let Some(answer) = calls.join_next().await
     {
-        saved += usize::from(matches!(answer, Ok(Ok(Ok(true)))));
+        // Release 0.8.0 cannot be asked, and saves its list by its own timer.
+        saved += usize::from(matches!(
+            answer,
+            Ok(Ok(Ok(true) | Err(Error::Refused { status: StatusCode::NOT_FOUND, .. })))
+        ));
     }
     if saved < majority(config.raft_members().count()) {
         return Err(Cause::Unavailable.because(

@@ -87,7 +87,8 @@ fn refuse_if_lacking(
     Err(Cause::Conflict.because(format!(
         "the backup is not complete: no host's file has a good copy of some of the data of {} of its jobs, such as {}. Keep your \
          earlier backup. Let the grid settle, and run `assay backup-host` again on the hosts, to new files. If the status says that \
-         data is lost, restore those jobs' files first, or delete the jobs and begin another backup. With a client of 0.9.0 or \
+         data is lost, restore those jobs' files first. Or delete just what `assay job list` and `assay dataset list` mark as lost, and \
+         begin another backup. With a client of 0.9.0 or \
          later, --abandon gives this one up",
         jobs_lacking.len(),
         named.join(" ")

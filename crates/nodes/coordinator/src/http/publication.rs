@@ -74,7 +74,9 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
     let found = find_to_change(&submitter.ledger, &submitter.name, &id)?;
     let job = found.id;
     submitter.may_change(job)?;
-    check_none_would_expire(&submitter.ledger, found.publication.iter().map(|_| job))?;
+    if found.publication.is_some() && submitter.ledger.published_with(job).is_none() {
+        check_none_would_expire(&submitter.ledger, [job].into_iter())?;
+    }
     submitter.order(&shared, Action::SetPublication(job, None)).await?;
     crate::barred::peers::save_at_majority(&shared).await?;
     match auth::read(&shared).await?.published_with(job) {
@@ -86,14 +88,14 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
     }
 }
 
-/// Refuses to end the protection of results that a grid in an earlier format would delete at once.
+/// Refuses to end the protection of results that a grid in an earlier format would soon delete.
 pub(super) fn check_none_would_expire(
     ledger: &Ledger,
     mut jobs: impl Iterator<Item = JobId>,
 ) -> Result<(), Problem> {
-    match jobs.find(|&job| ledger.would_expire_at_once(job)) {
+    match jobs.find(|&job| ledger.would_expire_soon(job)) {
         Some(job) => Err(Cause::Conflict.because(format!(
-            "that would delete the result of job {job}, which is older than the retention period. The operator must first run `assay \
+            "the result of job {job} would then expire soon, or at once. The operator must first run `assay \
              cluster activate`, after which it gets a new period, or `assay retention off`"
         ))),
         None => Ok(()),

@@ -87,6 +87,10 @@ fn describe(StudyStatus { summary, samples, .. }: &StudyStatus) {
         BTreeSet::from_iter(samples.iter().flat_map(|sample| sample.fields.keys()).map(String::as_str));
     let facts = [
         ("Title", page.title.clone()),
+        (
+            "Description",
+            if page.description.is_empty() { "none".into() } else { page.description.replace('\n', " ") },
+        ),
         ("Authors", page.authors.join("; ")),
         ("Licence", page.licence.clone().unwrap_or_default()),
         ("DOI", page.doi.clone().unwrap_or_default()),

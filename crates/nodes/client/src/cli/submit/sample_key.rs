@@ -87,7 +87,7 @@ impl Submit {
                 let status = client.status(job.id).await?;
                 let is_whole = status.failure.is_none()
                     && Some(job.id) != *spent
-                    && !(keep_input && status.dataset_deleted);
+                    && !(keep_input && (status.dataset_deleted || status.activity.dataset_lost));
                 useless = (!is_whole || !can_be_compared).then_some(job.id);
             }
             let useless = match useless {

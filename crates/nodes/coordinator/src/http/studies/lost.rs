@@ -50,12 +50,19 @@ pub(in crate::http) fn summary(
     summary
 }
 
-/// Shows the lost samples as lacking.
+/// Shows the lost samples as lacking, and lost reads as not kept, so that a sheet sends those again.
 pub(in crate::http) fn marked(shared: &Shared, ledger: &Ledger, mut status: StudyStatus) -> StudyStatus {
     for sample in status.samples.iter_mut().filter(|sample| sample.state == SampleState::Counted) {
         if let Some(job) = sample.job.filter(|&job| is_lost(shared, ledger, job)) {
             (sample.state, sample.reason) = (SampleState::Lacking, Some(reason(ledger, job)));
             count_as_lacking(&mut status.summary, 1);
+        }
+    }
+    let of_rows = status.rows.values_mut().flat_map(|row| &mut row.jobs).map(|job| &mut job.dataset);
+    for dataset in status.samples.iter_mut().map(|sample| &mut sample.dataset).chain(of_rows) {
+        let kept = dataset.and_then(|name| ledger.kept_input(name).ok());
+        if kept.is_some_and(|kept| shared.notary_alerts.has_lost_input(ledger, kept.job)) {
+            *dataset = None;
         }
     }
     status

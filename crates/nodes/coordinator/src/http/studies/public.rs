@@ -79,9 +79,14 @@ fn version_page(
     new: NewStudyPage,
 ) -> Result<VersionPage, Problem> {
     let pages = ledger.version_pages(study);
-    let old = pages.get_prev(&version).or(pages.get_next(&version)).map(|(_, page)| page);
+    let nearest = pages.get_prev(&version).or(pages.get_next(&version));
+    let old = nearest.map(|(_, page)| page);
+    // A description is no part of a citation, and may be why the study was withdrawn.
+    let is_public = |version: &u32| study.publication().is_some_and(|it| it.versions.contains(version));
+    let described = nearest.filter(|(version, _)| is_public(version)).map(|(_, page)| page);
     let title = new.title.or(old.map(|old| old.page.title.clone())).unwrap_or_else(|| study.name.clone());
-    let description = new.description.or(old.map(|old| old.page.description.clone())).unwrap_or_default();
+    let description =
+        new.description.or(described.map(|old| old.page.description.clone())).unwrap_or_default();
     let authors = new.authors.or(old.map(|old| old.authors.clone())).unwrap_or_default();
     let licence = new.licence.or(old.and_then(|old| old.licence.clone())).filter(|it| !it.is_empty());
     let doi = new.doi.or(old.and_then(|old| old.doi.clone())).filter(|it| !it.is_empty());
