@@ -55,6 +55,15 @@ A deletion of a sample's job is overtaken by any later order about its study. No
 - Each URL is looked up once more, and one whose `ETag` has changed, or that has none, is downloaded to be compared.
 - Keys have changed, so what release 0.9.0 had uploaded for a sheet that never ended is sent again. Until format 9 is active, this release's client takes no sheet for a study.
 
+These are single runs with 3,000 samples of 20,000 bases, on four cores of a very busy machine (a load of about 160 on 32). This release was a development build and 0.9.0 a release build, so they only show that nothing grew out of proportion.
+
+| Seconds | 0.9.0 | Now |
+|---|---|---|
+| `job submit --samples`, with `--keep-input` | 32 | 51 |
+| then `study wait` | 34 | 41 |
+| The same sheet again | 0.7 | 1.3 |
+| `study delete --with-inputs` | 2.4 | 4.1 |
+
 ## Wrong guesses
 
 [An independent model](../tests/known-bugs/study-model) of a study found each of these within minutes.
