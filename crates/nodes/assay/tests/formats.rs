@@ -478,24 +478,30 @@ impl Grid {
     /// Opens an upload of two sources, and adds the first. That is large enough for its mappers to begin.
     fn begin_upload(&self) -> Result<String> {
         let upload = self.run("job open --sources 2")?;
-        self.add_source(&upload, 0)?;
+        self.add_source(&upload, 0, "")?;
         Ok(upload)
     }
 
     /// Returns the job's root.
     fn finish_upload(&self, upload: &str, name: &str) -> Result<String> {
-        self.add_source(upload, 1)?;
-        self.run_on_old_input(&format!("job close {upload} --name {name}"))?;
+        // The two sources have as many reads, and before format 8 nothing else was recorded that tells them apart.
+        let flags = match self.add_source(upload, 1, "") {
+            Err(refusal) if refusal.to_string().contains("have as many reads") => {
+                self.add_source(upload, 1, "--allow-repeats").map(|()| "--allow-repeats")?
+            }
+            added => added.map(|()| "")?,
+        };
+        self.run_on_old_input(&format!("job close {upload} --name {name} {flags}"))?;
         self.run(&format!("job wait {upload} --timeout 5m"))?;
         Ok(self.status(upload)?.root.expect("it is finalized").to_string())
     }
 
     /// A source is one read many times over, so that the archive stays small.
-    fn add_source(&self, upload: &str, source: usize) -> Result<()> {
+    fn add_source(&self, upload: &str, source: usize, flags: &str) -> Result<()> {
         let reads = self.read("reads.fq")?;
         let read = reads.lines().nth(4 * source + 1).expect("a FASTQ record has four lines");
         self.write("source.fa", format!(">read\n{read}\n").repeat(30_000))?;
-        self.run(&format!("job add {upload} --source {source} source.fa"))?;
+        self.run(&format!("job add {upload} --source {source} {flags} source.fa"))?;
         Ok(fs::remove_file(self.dir.path().join("source.fa"))?)
     }
 
