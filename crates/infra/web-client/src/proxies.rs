@@ -71,17 +71,16 @@ fn variable(name: &str) -> Option<String> {
 
 #[test]
 fn a_password_may_have_any_sign() {
-    for (typed, name, password) in [
-        ("http://ann:Summer@2026@proxy:3128", "ann", "Summer@2026"),
-        ("http://ann:2026#a/b?c:d@proxy:3128/ ", "ann", "2026#a/b?c:d"),
-        ("CAMPUS\\ann:100%://@proxy:3128", "CAMPUS\\ann", "100%://"),
-        ("http://ann:a%40b@proxy:3128", "ann", "a@b"),
+    // The second of each is NAME:PASSWORD in Base64, with `%40` as `@`.
+    for (typed, sent) in [
+        ("http://ann:Summer@2026@proxy:3128", "YW5uOlN1bW1lckAyMDI2"),
+        ("http://ann:2026#a/b?c:d@proxy:3128/ ", "YW5uOjIwMjYjYS9iP2M6ZA=="),
+        ("CAMPUS\\ann:100%://@proxy:3128", "Q0FNUFVTXGFubjoxMDAlOi8v"),
+        ("http://ann:a%40b@proxy:3128", "YW5uOmFAYg=="),
     ] {
         let rules = Matcher::builder().https(escaped(typed)).build_lossy();
         let proxy = rules.intercept(&"https://example.org".parse().unwrap()).expect(typed);
-        let sent =
-            reqwest::Client::new().get("http://proxy").basic_auth(name, Some(password)).build().unwrap();
         assert_eq!(proxy.uri(), "http://proxy:3128/");
-        assert_eq!(proxy.basic_auth(), sent.headers().get("authorization"));
+        assert_eq!(proxy.basic_auth().unwrap(), &format!("Basic {sent}"));
     }
 }
