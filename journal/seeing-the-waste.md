@@ -7,7 +7,7 @@
 
 ## The record
 
-`grep 'gave up work' LOG` on the leader lists the entries, and `assay_discarded_bytes_total` sums their bytes by rule. The simulator has them as `Sim::discards`, and its `profile` example prints the mappers' runs over those that were needed.
+`grep 'gave up work' LOG` on the leader lists the entries, and `assay_discarded_bytes_total` sums their bytes. The simulator has them as `Sim::discards`, and its `profile` example prints the mappers' runs over those that were needed.
 
 | Option | Why, or why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 use assay_scheduler::Discard;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use tracing::field::display;
@@ -21,7 +21,7 @@ pub(crate) struct Metrics {
     pub rescues: Counter,
     pub scheduling_microseconds: Counter,
     pub rate_limited_requests: Counter,
-    discarded_bytes: Family<[(&'static str, String); 1], Counter>,
+    discarded_bytes: Counter,
     pub sessions: Gauge,
     pub sessions_max: Gauge,
 }
@@ -31,7 +31,7 @@ impl Metrics {
     pub fn note_discard(&self, &Discard { rule, job, runner, ref inputs, outputs, bytes }: &Discard) {
         let (job, runner) = (job.map(display), runner.map(display));
         tracing::info!(%rule, job, runner, inputs, outputs, bytes, "gave up work or a notary");
-        self.discarded_bytes.get_or_create(&[("rule", rule.to_string())]).inc_by(bytes);
+        self.discarded_bytes.inc_by(bytes);
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -57,6 +57,7 @@ impl Metrics {
                 &self.rate_limited_requests,
             ),
             ("proposals", "Commands that the scheduler had committed", &self.proposals),
+            ("discarded_bytes", "Outputs that the scheduler has given up", &self.discarded_bytes),
             ("rescues", "Attempts added because a task was past its deadline", &self.rescues),
             ("proposal_bytes", "Their size in the log", &self.proposal_bytes),
             (
@@ -67,11 +68,6 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
-        registry.register(
-            "discarded_bytes",
-            "Outputs that the scheduler has given up, by its rule",
-            self.discarded_bytes.clone(),
-        );
         registry.register("sessions", "Runners connected to this coordinator", self.sessions.clone());
         registry.register(
             "sessions_max",
