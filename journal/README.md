@@ -103,6 +103,12 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [full-link](full-link.md) | Uploads of full-size parts that fill a site's link. |
 | [download-places](download-places.md) | How many downloads a notary sends at once, so that they leave the sessions room. |
 | [upload-past-slow-notaries](upload-past-slow-notaries.md) | A second lender, and a window that counts only the parts on the link. |
+| [every-cell](every-cell.md) | Every cell of a sample sheet is used, kept or refused. |
+| [sheets-as-changes](sheets-as-changes.md) | A sample is the lanes that were asked for, and a sheet is one conditional change. |
+| [shared-reads](shared-reads.md) | Knowing a partial copy by a sample of its reads: its misses and its costs. |
+| [evidence-of-cuts](evidence-of-cuts.md) | Pipes, mates and checksums: the evidence that input is whole, and where none can exist. |
+| [advised-commands](advised-commands.md) | Advising only commands that a test has run on damaged files. |
+| [warnings](warnings.md) | Each warning of the client, and why it stayed one or became a refusal. |
 
 ### Using a result
 
@@ -183,6 +189,8 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slow-notaries](slow-notaries.md) | A notary that is far slower than the others. |
 | [many-notaries](many-notaries.md) | Pings and surveys whose cost follows a notary's share. |
+| [a-whole-period](a-whole-period.md) | Whatever loses its protection gets a whole period before it can expire. |
+| [seen-copies](seen-copies.md) | Saying "all its copies" only of what was seen. |
 
 ### Coordinators, backups and restores
 
@@ -260,6 +268,7 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [dashboard](dashboard.md) | A job's page that stays the same size however many tasks the job has. |
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [acme](acme.md) | One public certificate for several coordinators. |
+| [fixed-citations](fixed-citations.md) | A published version keeps its title, authors, licence and DOI. |
 
 ### Benchmarks and the simulator
 
@@ -334,6 +343,8 @@ Begin with the twenty entries below. After them come [all decisions by subject](
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [promises-of-the-ninth-release](runs/promises-of-the-ninth-release.md) | An independent record of what clients got under load and faults, checked against each promise: no wrong answer, and two delays. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
+| [study-model](runs/study-model.md) | An independent model of a study, against 10,000 random steps on a real grid. |
+| [tenth-release](runs/tenth-release.md) | The checks of 0.10.0: what they found, which bugs our own fixes caused, what the fixes cost, and what is left. |
 
 ## Replaced designs
 

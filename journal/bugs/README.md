@@ -50,14 +50,18 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
 | [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
 | [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
+| [false-piece-stops-job](false-piece-stops-job.md) | One false piece of a mapper's stops a job |
+| [false-shard-stops-job](false-shard-stops-job.md) | One false shard stops a job |
 | [false-table-blocks-its-own-seal](false-table-blocks-its-own-seal.md) | Nothing checked a table whose graph task could not finish |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
+| [false-table-stops-job](false-table-stops-job.md) | One false table stops a job |
 | [inflated-size-returns](inflated-size-returns.md) | A liar's size came back with each inventory |
 | [joint-seal-of-any-width](joint-seal-of-any-width.md) | A submitter could ask for a joint seal of any width |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
 | [lie-fails-job-with-large-output](lie-fails-job-with-large-output.md) | One lie failed an audited pipeline that honest workers finish |
 | [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
 | [mapper-foresees-spot-check](mapper-foresees-spot-check.md) | A mapper in passes knew where its spot check would not look |
+| [one-lie-fails-scratch-job](one-lie-fails-scratch-job.md) | One lie fails a job whose scratch files fit on no notary (open) |
 | [stale-tally-passes-lie](stale-tally-passes-lie.md) | After a restore, a liar's output for an upload's earlier closing passed its seal |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
@@ -94,6 +98,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [one-job-stops-every-leader](one-job-stops-every-leader.md) | A panic while one job was scheduled would have stopped every leader in turn |
 | [one-large-piece-stops-its-reader](one-large-piece-stops-its-reader.md) | One mapper's large piece got its honest readers stopped |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
+| [open-at-the-limits](open-at-the-limits.md) | Bugs at the limits that are still open |
 | [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |
 | [outage-covers-withholder](outage-covers-withholder.md) | After an outage of the notaries, a job waited a minute for a worker that withheld |
 | [outage-fails-lied-to-job](outage-fails-lied-to-job.md) | An outage of three notaries of six failed a job in which a mapper had lied |
@@ -147,6 +152,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [few-parts-grant-too-much](few-parts-grant-too-much.md) | An input of few parts deadlocks its job |
 | [filled-disk-fails-job-that-fits](filled-disk-fails-job-that-fits.md) | A job that fitted failed when another program filled the disks |
 | [freed-room-refused](freed-room-refused.md) | A job was refused just after the operator had made room |
+| [full-disks-fail-sealed-job](full-disks-fail-sealed-job.md) | Disks that are full for minutes fail an honest pipeline |
 | [full-notary-gets-work](full-notary-gets-work.md) | A notary whose disk was full went on getting work, and several could cut a job into passes |
 | [full-owner-keeps-surplus](full-owner-keeps-surplus.md) | With small notaries, a reboot's surplus was never shed |
 | [grown-disk-needs-restart](grown-disk-needs-restart.md) | A notary does not use a disk that was grown under it for its runs |
@@ -203,11 +209,14 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [full-disk-keeps-moved-copies](full-disk-keeps-moved-copies.md) | A full disk did not give up the copies that had moved |
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
 | [input-deleted-beside-partial-result](input-deleted-beside-partial-result.md) | Notaries deleted a job's input although its result was not whole |
+| [json-says-settled-while-data-is-lost](json-says-settled-while-data-is-lost.md) | The JSON and the gauge said "all copies" while data was lost |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [late-write-never-freed](late-write-never-freed.md) | A copy that landed after its sender had given up was never freed |
 | [limited-notaries-send-no-pieces](limited-notaries-send-no-pieces.md) | With `notary_link_mbit`, no notary ever sent another a piece of an output |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
+| [linked-store-is-not-watched](linked-store-is-not-watched.md) | A store on a disk of its own was neither probed nor measured |
 | [lost-and-found-stops-notary](lost-and-found-stops-notary.md) | A notary did not start if its store was the root of a disk |
+| [lost-published-sample-blocks-backups](lost-published-sample-blocks-backups.md) | One lost file of a published study blocked every backup |
 | [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
 | [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
@@ -220,6 +229,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [passing-read-error-erases-pack](passing-read-error-erases-pack.md) | A read error that passed made a notary delete a good pack |
 | [read-ahead-blocks-link](read-ahead-blocks-link.md) | With `notary_link_mbit`, one download could stop all that a notary takes in for 30 s |
 | [read-error-called-loss](read-error-called-loss.md) | A read error that passed was called a loss |
+| [replaced-disk-had-last-good-copy](replaced-disk-had-last-good-copy.md) | Replacing a disk loses a file whose other copies have rotted unnoticed, though each chunk is still good on one of them (open) |
 | [request-hangs-on-live-notary](request-hangs-on-live-notary.md) | A request could wait for ever on a notary that answered its probes |
 | [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |
 | [shared-folder-counts-twice](shared-folder-counts-twice.md) | Two notaries with one store counted each file as two copies |
@@ -228,6 +238,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
+| [slow-notary-stays-out](slow-notary-stays-out.md) | A notary that was slow for seconds stays out for as long as the grid is busy |
 | [slow-receivers-blame-senders](slow-receivers-blame-senders.md) | Notaries that were slow to take in copies made a healthy one withdraw |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
@@ -238,7 +249,6 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [two-laggards-withdraw-in-step](two-laggards-withdraw-in-step.md) | Two slow notaries withdrew and returned together, every two seconds |
-| [slow-notary-stays-out](slow-notary-stays-out.md) | A notary that was slow for seconds stays out for as long as the grid is busy |
 | [unchecked-deletions-and-reads](unchecked-deletions-and-reads.md) | Four smaller places took "cannot tell" for an answer |
 | [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [unread-record-erases-result](unread-record-erases-result.md) | A finalization record that could not be read let its result be erased |
@@ -332,13 +342,17 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [backup-saves-damaged-ledger](backup-saves-damaged-ledger.md) | A backup with a damaged ledger was called complete |
 | [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
+| [backup-without-bucket-is-complete](backup-without-bucket-is-complete.md) | A backup with no copy of the bucket ended with success |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
 | [bucket-restore-needs-stamp](bucket-restore-needs-stamp.md) | No notary started after a restore, if the bucket had lost its stamp |
 | [cold-backup-unpack](cold-backup-unpack.md) | The runbook's steps found nothing in its own cold backup, and no ledger once every host had retired |
+| [complete-backup-has-no-ledger](complete-backup-has-no-ledger.md) | A complete backup has no ledger |
+| [complete-backup-has-one-copy](complete-backup-has-one-copy.md) | A backup is called complete with a single good copy of a file, and says nothing of the damaged ones that it read (open) |
 | [complete-backup-lacks-open-upload](complete-backup-lacks-open-upload.md) | A complete backup lacked a source that `job add` had confirmed |
 | [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [damaged-incarnation-keeps-host-out](damaged-incarnation-keeps-host-out.md) | One damaged byte in `INCARNATION` kept a coordinator out |
 | [deleted-file-still-counts](deleted-file-still-counts.md) | A backup counted a file that its operator was told to delete |
+| [deleted-study-is-public-after-restore](deleted-study-is-public-after-restore.md) | A study that was withdrawn and deleted was public again after a restore |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [earlier-file-wins-beside-replacement](earlier-file-wins-beside-replacement.md) | A whole restore went back to an earlier day if it began on a replacement |
 | [earlier-files-stop-restore](earlier-files-stop-restore.md) | A whole restore does not start if most files are of an earlier incarnation |
@@ -352,12 +366,15 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [incoming-on-another-disk](incoming-on-another-disk.md) | A notary exited at each start if `incoming` was another disk |
 | [interrupted-restore-bars-notary](interrupted-restore-bars-notary.md) | An interrupted restore kept a notary from starting |
 | [interrupted-restore-stalls-job](interrupted-restore-stalls-job.md) | An interrupted restore's draft is granted to jobs |
+| [last-revocation-lost-in-restore](last-revocation-lost-in-restore.md) | A revocation just before a restore was lost, with every disk intact |
 | [later-file-undoes-restore](later-file-undoes-restore.md) | One host's file of a later day undid a whole restore |
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
 | [missing-incarnation-keeps-host-out](missing-incarnation-keeps-host-out.md) | A host that had lost the file `INCARNATION` took itself for the original grid |
 | [new-disk-serves-before-recall](new-disk-serves-before-recall.md) | A host with a new disk briefly served a withdrawn result after a whole restore |
+| [old-image-starts-second-grid](old-image-starts-second-grid.md) | A host that starts from an image of the one-host grid that it once was acknowledges jobs, and they are lost (open) |
 | [old-list-undoes-pardon](old-list-undoes-pardon.md) | A restore suspended an account that had been pardoned |
 | [paused-notary-erases-dataset](paused-notary-erases-dataset.md) | A notary that was paused while the ledger went back erased a dataset |
+| [plain-copies-lose-job](plain-copies-lose-job.md) | Restoring plain copies of running hosts loses a job whose whole input has survived (open) |
 | [read-only-incoming](read-only-incoming.md) | A notary did not start if a store in `incoming` was on a disk that it could not write to |
 | [reopened-upload-erases-dataset](reopened-upload-erases-dataset.md) | Closing an upload that a restore had reopened erased its earlier dataset |
 | [reopened-upload-hides-result](reopened-upload-hides-result.md) | After a restore, a reopened upload's result was granted again, and later counted twice |
@@ -369,15 +386,20 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
 | [restore-after-shrinking](restore-after-shrinking.md) | A backup from before notaries were retired lacked results when it was restored |
 | [restore-applies-old-retention](restore-applies-old-retention.md) | A restored grid deleted results by its backup's retention period |
+| [restore-begun-on-draining-host](restore-begun-on-draining-host.md) | A restore that begins on a draining host takes a later day's file |
 | [restore-convicts-honest-workers](restore-convicts-honest-workers.md) | After a restore, honest workers were convicted for outputs of the forgotten plan |
 | [restore-ends-open-backup](restore-ends-open-backup.md) | Restoring one host from the backup that was still open ended that backup |
+| [restore-forgets-later-job](restore-forgets-later-job.md) | A whole restore on intact disks forgets a later job without a word (open) |
 | [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
 | [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
 | [restore-publishes-again](restore-publishes-again.md) | A whole restore makes an unpublished result public again |
 | [restore-replaces-live-store](restore-replaces-live-store.md) | A restore, or a move to a bucket, took a store in which another notary was at work |
+| [restore-revives-revoked-pass](restore-revives-revoked-pass.md) | A restore revived the capability of a revoked token |
 | [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md) | A restore let revoked tokens work again |
+| [restore-shows-anonymous-volunteer](restore-shows-anonymous-volunteer.md) | A restore shows the name of an anonymous volunteer (open) |
 | [restore-skips-linked-job](restore-skips-linked-job.md) | A restore skipped a job's folder that was a link in a linked store |
+| [restore-skips-mounted-job-folder](restore-skips-mounted-job-folder.md) | A restore discarded a job's files if its folder was a mount point |
 | [restore-starts-without-added-host](restore-starts-without-added-host.md) | A whole restore went back to an earlier day if its first host started last |
 | [restore-takes-damaged-ledger](restore-takes-damaged-ledger.md) | `restore` put a damaged ledger in the place of a sound one |
 | [restore-takes-other-files](restore-takes-other-files.md) | A restore took back other people's files on a store's disk |
@@ -395,6 +417,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [small-new-disk-blocks-backups](small-new-disk-blocks-backups.md) | No backup could be completed once a new disk was too small for its share |
 | [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
 | [snapshots-beside-a-cut-off-host](snapshots-beside-a-cut-off-host.md) | Snapshots of most coordinators let results expire by a forgotten period |
+| [snapshots-forget-job](snapshots-forget-job.md) | A grid whose coordinators start from old snapshots forgets a finalized job and takes new ones, though the notaries know better (open) |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stale-list-vouches-for-unpublished](stale-list-vouches-for-unpublished.md) | The list of a coordinator that had been down made an unpublished result public again |
 | [stand-ins-replaced-in-one-backup](stand-ins-replaced-in-one-backup.md) | A complete backup lacked a result, if the stand-ins of full notaries got new disks during it |
@@ -402,6 +425,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [suspension-lost-across-formats](suspension-lost-across-formats.md) | Two restores lifted a suspension, if the first went back to format 5 |
 | [this-host-restore-while-growing](this-host-restore-while-growing.md) | `restore --this-host` took back a grid of one that was growing |
 | [unpublished-before-activate-returns](unpublished-before-activate-returns.md) | A result that was unpublished before format 6 is public again after a whole restore |
+| [unpublished-on-full-disks-returns](unpublished-on-full-disks-returns.md) | A result that was unpublished on full disks was public again after a restore |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
 
 ### Deletion, expiry, and commands that arrive late
@@ -412,11 +436,13 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [dataset-deleted-by-one-digit](dataset-deleted-by-one-digit.md) | A dataset could be deleted by one digit of its id |
 | [dataset-expires-at-the-door](dataset-expires-at-the-door.md) | A dataset expired while its job waited for room |
 | [dataset-expires-under-its-job](dataset-expires-under-its-job.md) | A dataset that a pipeline read beside other input expired early |
+| [deleted-dataset-stays-on-disks](deleted-dataset-stays-on-disks.md) | A deleted dataset stayed on the disks while its job's result lacked a file |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
 | [deletion-outlives-confirmation](deletion-outlives-confirmation.md) | A deletion of unknown age outlived a cold start's confirmation |
 | [deletion-waits-for-long-collection](deletion-waits-for-long-collection.md) | A deleted result stayed for minutes on a notary that had many jobs to look through |
 | [expired-upload-erases-dataset](expired-upload-erases-dataset.md) | A reopened upload that expired erased a failed job's dataset |
 | [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
+| [held-up-delete-takes-counted-sample](held-up-delete-takes-counted-sample.md) | A deletion that was held up destroyed a sample that a later sheet had confirmed |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
 | [late-command-unpauses-retention](late-command-unpauses-retention.md) | A held-up command ended the pause of retention after a restore |
 | [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |
@@ -428,10 +454,12 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
+| [republished-study-loses-cited-version](republished-study-loses-cited-version.md) | Publishing one version after a restore deleted the other cited versions |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
 | [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
 | [stranger-deletes-kept-input](stranger-deletes-kept-input.md) | Another submitter could delete a kept input |
+| [taking-back-a-sample-deletes-study](taking-back-a-sample-deletes-study.md) | Taking one sample back from a published study deleted all the others |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 
 ### Changing hosts and secrets
@@ -457,6 +485,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [moved-host-freezes-trust](moved-host-freezes-trust.md) | A worker's list of trusted coordinators could stop following the grid |
 | [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
+| [notary-only-host-cannot-begin-again](notary-only-host-cannot-begin-again.md) | A host with only a notary cannot be installed in a new grid |
 | [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
 | [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
 | [old-root-token-alone](old-root-token-alone.md) | With no majority, a coordinator that had missed a rotation took the old root token |
@@ -538,7 +567,9 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | | |
 |---|---|
 | [acknowledgement-frequency](acknowledgement-frequency.md) | Could a hostile peer crash a worker through QUIC's request for fewer acknowledgements? |
+| [advice-runs-users-text](advice-runs-users-text.md) | An advised command could run a sheet's text |
 | [closing-connections-exhaust-memory](closing-connections-exhaust-memory.md) | A stranger could fill a worker's memory with connections that were closing |
+| [cut-off-notary-serves-revoked-token](cut-off-notary-serves-revoked-token.md) | A notary that was cut off went on serving a revoked token |
 | [dataset-list-freezes-coordinators](dataset-list-freezes-coordinators.md) | Listing datasets took every coordinator down |
 | [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
@@ -573,6 +604,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 
 | | |
 |---|---|
+| [advised-commands-hide-damage](advised-commands-hide-damage.md) | Commands that we advised made results of damaged files |
 | [advised-pipe-hides-failure](advised-pipe-hides-failure.md) | The pipes that our refusals advised hid their program's failure |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
 | [bam-masked-as-phred-64](bam-masked-as-phred-64.md) | BAM was masked as Phred+64 |
@@ -581,6 +613,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [blanks-at-line-ends-lose-kmers](blanks-at-line-ends-lose-kmers.md) | Blanks at the ends of lines lost k-mers |
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
 | [comment-swallows-header](comment-swallows-header.md) | A FASTA comment swallowed the next record's header |
+| [cut-file-beside-its-mate](cut-file-beside-its-mate.md) | A cut file was counted, though its mate or its checksum showed the cut |
 | [fasta-comments-read-as-bases](fasta-comments-read-as-bases.md) | The letters of a FASTA comment were counted as bases |
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
@@ -589,12 +622,16 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [joined-phred-64-passes-unmasked](joined-phred-64-passes-unmasked.md) | Trimmed Phred+64 reads passed behind Phred+33 ones |
 | [killed-samtools-passes-for-whole](killed-samtools-passes-for-whole.md) | Bgzip FASTQ that a killed `samtools` had left could pass for whole |
 | [lines-pass-unread-encodings](lines-pass-unread-encodings.md) | `split = "lines"` took UTF-16, and data that was gzipped twice, for text |
+| [linked-txt-reads-left-out](linked-txt-reads-left-out.md) | A link to reads was left out of an archive as a note |
 | [list-beside-result-drops-files](list-beside-result-drops-files.md) | Beside `job:ID`, a list within a list or a sheet dropped files |
 | [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |
 | [paired-pipes-deadlock](paired-pipes-deadlock.md) | Reads and their much longer mates, from one program through two pipes, hung for ever |
 | [phred-64-passes-unmasked](phred-64-passes-unmasked.md) | Some Phred+64 files passed `--min-quality` unmasked |
+| [phred-64-reads-among-others-go-unmasked](phred-64-reads-among-others-go-unmasked.md) | A few Phred+64 reads in a Phred+33 file went unmasked |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
+| [report-counted-as-reads](report-counted-as-reads.md) | A report in an archive was counted as reads |
+| [sound-archives-called-damaged](sound-archives-called-damaged.md) | Four kinds of sound archive were refused |
 | [stdin-file-changes](stdin-file-changes.md) | A file on the standard input that was overwritten was counted as a mixture |
 | [tagged-fastq-refused-by-quota](tagged-fastq-refused-by-quota.md) | A FASTQ file that is mostly tags was refused for a quota that it fitted |
 | [too-many-threads-abort](too-many-threads-abort.md) | `--threads 65535` used up a machine's threads, and aborted |
@@ -608,21 +645,31 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 
 | | |
 |---|---|
+| [amplicon-copy-counts-twice](amplicon-copy-counts-twice.md) | An amplicon counted twice beside its copy without primers |
+| [bam-counts-twice-by-order](bam-counts-twice-by-order.md) | A BAM counted twice unless its two FASTQ files stood side by side, outside an archive |
 | [checksums-overrule-other-parts](checksums-overrule-other-parts.md) | Equal checksums overruled other parts, and a key found its misread job |
 | [comments-make-second-job](comments-make-second-job.md) | A repeat of FASTA with comments is refused, or makes a second job |
 | [compressed-copy-counted-twice](compressed-copy-counted-twice.md) | A file and its compressed copy were both counted |
+| [copy-beside-old-dataset-counts-twice](copy-beside-old-dataset-counts-twice.md) | A renamed copy counted twice beside a dataset or a result of 0.8.0 |
 | [copy-hidden-by-its-name](copy-hidden-by-its-name.md) | A compressed copy was counted twice unless it was named as usual |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
 | [declared-size-hides-job](declared-size-hides-job.md) | Without checksums, a job that declared a size is found only with that size |
 | [empty-pipes-taken-for-repeats](empty-pipes-taken-for-repeats.md) | Two pipes that brought empty gzips were refused as one file |
 | [failed-pipeline-loses-key](failed-pipeline-loses-key.md) | The key of a failed pipeline no longer found its job |
+| [identical-files-both-count](identical-files-both-count.md) | Two files with the same bytes both counted |
 | [joined-gzips-counted-twice](joined-gzips-counted-twice.md) | Two joined gzips of one file were counted twice |
+| [joined-run-counts-twice](joined-run-counts-twice.md) | A file that joined thousands of others counted twice beside them |
 | [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
+| [related-samples-taken-for-copies](related-samples-taken-for-copies.md) | Two isolates' consensus in FASTQ was refused as a copy |
+| [renamed-copy-counts-twice](renamed-copy-counts-twice.md) | A run counted twice beside its download from SRA, and within one file |
+| [renamed-part-counts-twice](renamed-part-counts-twice.md) | Open: a renamed part of a file, without its qualities, counts twice |
 | [repacked-copy-counts-twice](repacked-copy-counts-twice.md) | A repacked copy counted twice beside a URL, a pipe or a dataset |
 | [repeat-known-only-by-fingerprint](repeat-known-only-by-fingerprint.md) | A repeat on URLs, without checksums, or with a kept input, could miss its job |
 | [repeated-dataset-false-advice](repeated-dataset-false-advice.md) | A dataset that was given twice was told to use `--allow-repeats`, and then refused |
 | [repeats-unseen-without-checksums](repeats-unseen-without-checksums.md) | One file counted twice, as a pipe without checksums, or under two URLs |
 | [resubmit-acknowledges-cancelled](resubmit-acknowledges-cancelled.md) | A repeated submission said that the grid had the input of a cancelled job |
+| [shared-reads-count-twice](shared-reads-count-twice.md) | A trimmed, filtered or renamed copy counted twice |
+| [sum-counts-trimmed-copy](sum-counts-trimmed-copy.md) | Open: a sum of fetched results counts a partial copy twice |
 | [two-gzips-counted-twice](two-gzips-counted-twice.md) | Two gzips of one file were counted twice |
 | [two-spellings-in-two-samples](two-spellings-in-two-samples.md) | One object passed in two samples under two URLs |
 | [two-urls-pass-without-checksums](two-urls-pass-without-checksums.md) | Without checksums, one object under two URLs was counted twice |
@@ -648,6 +695,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
 | [empty-reply-drops-file](empty-reply-drops-file.md) | A file that an archive sent empty was left out of the job |
 | [empty-source-takes-other-file](empty-source-takes-other-file.md) | A finished source with no k-mer took another file |
+| [error-page-becomes-input](error-page-becomes-input.md) | A server's error page became a pipeline's input |
 | [error-page-taken-for-file](error-page-taken-for-file.md) | An error page was taken for a bucket's object, or discarded an upload |
 | [folder-marker-is-a-file](folder-marker-is-a-file.md) | The empty object that stands for a folder was imported as a file |
 | [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
@@ -660,6 +708,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [import-of-long-records-memory](import-of-long-records-memory.md) | One import task took 1.1 GB in plain use, and 3 GB on request |
 | [import-records-escape-quota](import-records-escape-quota.md) | Import records filled the notaries' disks, past any quota |
 | [import-resumed-after-growth](import-resumed-after-growth.md) | After a notary was added, the same import gave other parts |
+| [import-takes-flipped-bit](import-takes-flipped-bit.md) | An import took a flipped bit, though the server stated the true checksum |
 | [import-waits-for-dead-server](import-waits-for-dead-server.md) | An import waited for ever for a server that stayed down |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [listed-size-zero-drops-object](listed-size-zero-drops-object.md) | An object that was listed with the size 0 was never asked for |
@@ -691,33 +740,63 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [unescaped-password-is-echoed](unescaped-password-is-echoed.md) | A URL's password with `/` or `#` was shown in an error |
 | [unversioned-file-stays-stale](unversioned-file-stays-stale.md) | A resumed import kept the old reads of a replaced file that has no version |
 | [url-password-refused](url-password-refused.md) | A URL with a user and password was refused, with false advice |
+| [url-secret-in-refusal](url-secret-in-refusal.md) | A URL's password and token were printed, and stored in the ledger |
 
 ### Sample sheets, studies and datasets
 
 | | |
 |---|---|
+| [archived-url-fails-sheet](archived-url-fails-sheet.md) | A counted URL that was gone failed every later sheet |
+| [cancelled-lane-is-counted](cancelled-lane-is-counted.md) | A lane whose job was cancelled was counted by the sample's next sheet |
+| [changed-url-refused-for-good](changed-url-refused-for-good.md) | A URL whose contents changed, and whose size did not, was refused until a job was deleted |
+| [column-of-reads-not-counted](column-of-reads-not-counted.md) | A sheet named reads that were not counted |
+| [corrected-quality-offset-ignored](corrected-quality-offset-ignored.md) | A sheet with a corrected `--quality-offset` changed nothing |
+| [counted-file-checksum-not-compared](counted-file-checksum-not-compared.md) | A checksum that was added for a counted file was not compared |
 | [dataset-and-files-other-root](dataset-and-files-other-root.md) | A pipeline on a dataset and more files did not give the root of its files |
 | [dataset-changes-pipeline-answer](dataset-changes-pipeline-answer.md) | A pipeline answered differently for a dataset than for its files |
 | [dataset-ignores-quality-offset](dataset-ignores-quality-offset.md) | A dataset that was masked in one encoding was counted in the other |
 | [dataset-job-key-refused](dataset-job-key-refused.md) | The key of a job on a dataset was refused once the dataset's own job had ended |
 | [dataset-of-samples-unreadable](dataset-of-samples-unreadable.md) | A dataset with samples could never be read |
 | [dataset-read-out-of-order](dataset-read-out-of-order.md) | A pipeline read `dataset:ID` first, wherever it was given |
+| [dataset-refuses-own-sheet](dataset-refuses-own-sheet.md) | A dataset refused the sheet that it was kept with |
 | [dataset-unreadable-once-parent-forgotten](dataset-unreadable-once-parent-forgotten.md) | A dataset could not be read once its parent's status was forgotten |
 | [deleted-dataset-said-kept](deleted-dataset-said-kept.md) | A deleted dataset was still said to be kept |
+| [deleted-study-comes-back](deleted-study-comes-back.md) | A study that was deleted during a sheet came back with only its new samples |
+| [earlier-version-shows-deleted-result](earlier-version-shows-deleted-result.md) | An earlier version of a study showed a deleted result as counted |
+| [empty-study-passes-wait](empty-study-passes-wait.md) | `study wait` succeeded for a study whose first sheet had not ended |
+| [fields-taken-for-paths](fields-taken-for-paths.md) | Fields with a slash vanished, and real paths were published |
+| [first-rules-for-sheets](first-rules-for-sheets.md) | The first rules for a sheet's cells had gaps, and refused honest sheets |
 | [forgotten-keep-input-blames-a-key](forgotten-keep-input-blames-a-key.md) | A sheet that was repeated with `--keep-input` blamed a key that nobody had given |
 | [further-lane-spoils-name](further-lane-spoils-name.md) | A further lane left two jobs of one name |
+| [killed-sheet-leaves-datasets](killed-sheet-leaves-datasets.md) | `study delete --with-inputs` missed what a killed sheet had made |
+| [lacking-sample-signed-with-one-lane](lacking-sample-signed-with-one-lane.md) | A sample whose first lane was refused was later signed with its second alone |
+| [lane-changes-after-check](lane-changes-after-check.md) | A lane that was overwritten during a sheet took the counted one's place |
+| [lane-known-by-name](lane-known-by-name.md) | A study took one file for another by its name or size |
+| [lane-repeats-itself](lane-repeats-itself.md) | A lane that was sent again was refused as a repeat of itself |
 | [large-dataset-refused-in-outage](large-dataset-refused-in-outage.md) | A job on a large dataset was refused while one notary of three was down |
 | [list-in-sheet-counts-other-file](list-in-sheet-counts-other-file.md) | A list in a sheet for k-mers named files in the working folder |
 | [list-key-takes-query-or-pipe](list-key-takes-query-or-pipe.md) | Another study's list took the key of a sample with a query or a pipe |
 | [lost-dataset-blames-result](lost-dataset-blames-result.md) | A lost dataset was reported as a lost result |
 | [lost-dataset-said-kept](lost-dataset-said-kept.md) | A lost dataset was said to be kept |
+| [lost-reads-pass-for-kept](lost-reads-pass-for-kept.md) | A sample's lost reads passed for kept |
+| [lost-sample-still-counted](lost-sample-still-counted.md) | A sample whose result was lost was still called counted |
+| [mixed-quality-study-cannot-be-pooled](mixed-quality-study-cannot-be-pooled.md) | Open: a study with samples in both encodings of qualities cannot be pooled |
+| [name-picks-one-of-several](name-picks-one-of-several.md) | A name picks one of several jobs or studies |
+| [next-sheets-lane-becomes-a-sample](next-sheets-lane-becomes-a-sample.md) | A later sheet's lane became a second sample that looked the same |
 | [offset-advice-doubles-sheet](offset-advice-doubles-sheet.md) | Giving `--quality-offset`, as advised, counted a sheet's earlier samples again |
 | [old-list-sheet-second-job](old-list-sheet-second-job.md) | A sample with a list got a second job when its sheet was repeated from another folder |
+| [one-file-becomes-two-samples](one-file-becomes-two-samples.md) | One file was signed as two samples of a study |
 | [one-file-stops-a-sheet](one-file-stops-a-sheet.md) | One truncated file stopped a sheet |
+| [ordinary-sheets-refused](ordinary-sheets-refused.md) | Sheets of ENA and nf-core were refused |
 | [other-studys-list-takes-sample](other-studys-list-takes-sample.md) | Another study's list took a sample's key |
+| [patients-pooled](patients-pooled.md) | Rows of two patients or replicates became one sample |
 | [pattern-names-the-sample](pattern-names-the-sample.md) | A sample was named after a bucket's pattern, and not after its object |
+| [pool-leaves-out-kept-reads](pool-leaves-out-kept-reads.md) | A pooled count left out a sample whose result was gone |
+| [quote-swallows-rows](quote-swallows-rows.md) | A stray quotation mark dropped samples, or gave one the reads of another |
+| [refused-row-changes-columns](refused-row-changes-columns.md) | A row that was refused or not reached still changed its sample's columns |
 | [resorted-sheet-counts-again](resorted-sheet-counts-again.md) | Sorting a sheet counted a sample again |
 | [restarted-coordinator-seems-old](restarted-coordinator-seems-old.md) | A sheet was left out of its study after a coordinator's restart |
+| [sample-name-makes-study-unfetchable](sample-name-makes-study-unfetchable.md) | A sample's name could make its study impossible to fetch |
 | [samples-demands-files](samples-demands-files.md) | `job submit --samples` demanded the files that it replaces |
 | [samples-sorted-sheet-second-job](samples-sorted-sheet-second-job.md) | Sorting a sheet made a second job for a sample |
 | [saved-lists-and-sheets-refused](saved-lists-and-sheets-refused.md) | Lists, sheets and mates in their ordinary forms were refused |
@@ -725,16 +804,26 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [sheet-drops-stated-offset](sheet-drops-stated-offset.md) | A sheet's stated encoding was dropped, and then asked for |
 | [sheet-fits-other-contents](sheet-fits-other-contents.md) | A dataset was read with another study's sheet |
 | [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
+| [sheet-is-refused-late](sheet-is-refused-late.md) | Without a majority, a sheet with no `--name` was refused only after 14 s |
 | [sheet-list-depends-on-spelling](sheet-list-depends-on-spelling.md) | A list in a sheet's cell worked only if the sheet was named without its folder |
+| [sheet-order-hides-repeat](sheet-order-hides-repeat.md) | A copy of an earlier sample's reads passed if its row stood above that sample's |
 | [sheet-pipe-repeats-file](sheet-pipe-repeats-file.md) | A sample that was a pipe could bring another sample's file |
 | [sheet-pipe-repeats-url](sheet-pipe-repeats-url.md) | A sample that is a pipe may bring another sample's URL |
 | [sheet-recounts-after-dataset-delete](sheet-recounts-after-dataset-delete.md) | A sheet counted a sample again once its dataset was deleted |
 | [sheet-sample-stuck-behind-upload](sheet-sample-stuck-behind-upload.md) | A sample with no job was said to have been submitted |
 | [sheet-url-in-two-samples](sheet-url-in-two-samples.md) | A URL that a sheet gave to two samples was counted in both |
+| [sheets-checksum-passed-over](sheets-checksum-passed-over.md) | A sheet's checksum was not compared |
+| [slow-sheet-undoes-later-commands](slow-sheet-undoes-later-commands.md) | A sheet that was still uploading undid later commands |
+| [study-fetch-gives-up](study-fetch-gives-up.md) | `study fetch` gave up in an outage after it had begun |
+| [study-in-a-list-is-refused](study-in-a-list-is-refused.md) | `study:STUDY` in a list was taken for a missing file |
+| [study-parameter-forges-rows](study-parameter-forges-rows.md) | A line end in a parameter's name forged rows of `study list` |
+| [study-status-shows-folders](study-status-shows-folders.md) | A study's status showed a missing file's local path to every token |
 | [tools-sheets-refused](tools-sheets-refused.md) | The sheets of nf-core and ENA were refused, with wrong advice |
 | [two-sheets-share-a-key](two-sheets-share-a-key.md) | Two sheets at once shared a key, and one was refused |
+| [two-study-fetches-one-folder](two-study-fetches-one-folder.md) | Two fetches of studies into one folder both succeeded |
 | [unread-columns-reach-volunteers](unread-columns-reach-volunteers.md) | Volunteers got every column of a sheet |
 | [unversioned-sheet-cannot-go-on](unversioned-sheet-cannot-go-on.md) | A sheet of URLs with no version could be neither resumed nor extended |
+| [wrapped-header](wrapped-header.md) | A heading of two lines failed a study after its upload |
 
 ### Pipelines and ported programs
 
@@ -793,12 +882,15 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [dead-row-names-reader-empties-matrix](dead-row-names-reader-empties-matrix.md) | An export exited with 0 and no matrix if the reader of its row names died |
 | [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
 | [fetch-discards-all-at-short-outage](fetch-discards-all-at-short-outage.md) | A fetch gave up in an outage of 20 s, and kept nothing |
 | [fetch-gives-up-at-cold-start](fetch-gives-up-at-cold-start.md) | A fetch gave up while a grid waited for its last host |
 | [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
 | [fetch-waits-on-dropped-connections](fetch-waits-on-dropped-connections.md) | A fetch took 30 s after the notaries' connections had been dropped in silence |
 | [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |
+| [gene-names-break-table](gene-names-break-table.md) | A quotation mark in a name broke a table |
+| [intersection-goes-into-sum](intersection-goes-into-sum.md) | An intersection that lacked rare k-mers could go into a sum |
 | [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
 | [later-parent-unknown-in-receipt](later-parent-unknown-in-receipt.md) | A receipt lost a parent that ran during its child's upload |
 | [look-up-refuses-redirects](look-up-refuses-redirects.md) | A look-up failed at a page that redirects |
@@ -812,21 +904,26 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [merge-refuses-equal-results](merge-refuses-equal-results.md) | `result merge --allow-repeats` refused equal results |
 | [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
 | [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
+| [older-merge-forgets-trimming](older-merge-forgets-trimming.md) | Release 0.8.0 added a trimmed result to an untrimmed one |
 | [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
 | [paused-notary-drops-streamed-bytes](paused-notary-drops-streamed-bytes.md) | A paused notary made the client drop bytes of a result |
 | [protein-reads-as-absent](protein-reads-as-absent.md) | A protein, or a primer shorter than k, was reported as absent |
 | [query-drops-input-warnings](query-drops-input-warnings.md) | `query --fasta` called a gene absent if its lines had spaces |
 | [query-fails-on-full-store](query-fails-on-full-store.md) | On a full store, a result could not be queried |
 | [query-waits-on-hung-index](query-waits-on-hung-index.md) | A query waited for ever on a notary whose reads hung |
+| [readers-only-warn](readers-only-warn.md) | `query`, `export` and `merge` only warned of counts that were partial or unchecked |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [risk-underflows-to-none](risk-underflows-to-none.md) | A tiny risk was stated as none |
+| [search-gives-zero-for-a-primer](search-gives-zero-for-a-primer.md) | The API's search gave 0 for a sequence that cannot be looked up |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
+| [subtract-takes-other-trimming](subtract-takes-other-trimming.md) | `merge` subtracted and intersected results that were trimmed differently |
 | [two-fetches-one-folder](two-fetches-one-folder.md) | Two fetches into one folder both succeeded, and one replaced the other's result |
 | [unitigs-need-far-more-scratch](unitigs-need-far-more-scratch.md) | At a small k, unitigs needed many times the stated scratch room |
 | [url-secret](url-secret.md) | The secret in an imported URL was signed into the receipt, and shown to strangers |
+| [verify-accepts-any-signer](verify-accepts-any-signer.md) | `verify` and `query` accepted anybody's signature |
 
 ### Python and the examples
 
@@ -861,17 +958,21 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 |---|---|
 | [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
 | [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
+| [cut-off-host-serves-unpublished](cut-off-host-serves-unpublished.md) | A coordinator that was cut off went on sending an unpublished result |
 | [dashboard-calls-stale-fleet-live](dashboard-calls-stale-fleet-live.md) | After a leader died, the dashboard called an empty fleet live |
 | [dashboard-hides-rows-and-outages](dashboard-hides-rows-and-outages.md) | The dashboard's lists ended in silence, and a dead coordinator stayed "ready" |
 | [dashboard-shows-wrong-job](dashboard-shows-wrong-job.md) | The dashboard showed another job, and wrong states |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
 | [explain-names-another-notary](explain-names-another-notary.md) | With one notary, `job explain` spoke of another |
+| [later-version-changes-citation](later-version-changes-citation.md) | Publishing a later version changed how the earlier ones were cited |
 | [long-suffix-range-refused](long-suffix-range-refused.md) | A request for more last bytes than a download has got 416 |
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
 | [pages-lesser-faults](pages-lesser-faults.md) | Six lesser faults of the web pages |
 | [pasted-sequence-loses-kmers](pasted-sequence-loses-kmers.md) | The search box lost k-mers of a pasted sequence |
 | [pipeline-shows-one-sample](pipeline-shows-one-sample.md) | A pipeline's page said "samples = 1" |
+| [private-name-on-public-page](private-name-on-public-page.md) | A private version's name for a sample reached a public page |
 | [published-page-shows-folders](published-page-shows-folders.md) | A published result showed its submitter's folders |
+| [published-receipt-shows-folder](published-receipt-shows-folder.md) | The warning of a receipt's local folders came after they were public |
 | [search-joins-kmers](search-joins-kmers.md) | The public search joined a list of k-mers into one sequence |
 | [search-joins-labelled-kmers](search-joins-labelled-kmers.md) | The search box joined labelled k-mers into one sequence |
 | [search-limit-counts-layout](search-limit-counts-layout.md) | The public search counted spaces and numbers as letters |
@@ -883,6 +984,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-jobs-wait-in-silence](stuck-jobs-wait-in-silence.md) | A job waited behind its submitter's 256 stuck jobs, and its status did not say so |
 | [wait-denies-finalized](wait-denies-finalized.md) | A short `job wait --timeout` said that a finalized job had not ended |
+| [withdrawn-description-returns](withdrawn-description-returns.md) | A withdrawn description became public again with the next version |
 
 ### Volunteers' PCs
 
@@ -910,6 +1012,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
 | [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
+| [proxy-password-signs](proxy-password-signs.md) | A worker could not use a proxy whose password had `@`, `#` or `/` |
 | [relay-only-claimed-early](relay-only-claimed-early.md) | A running worker said that it was hidden before it was |
 | [relay-only-forgotten](relay-only-forgotten.md) | `--relay-only` was dropped when the worker started at login |
 | [shelf-file-outlives-its-job](shelf-file-outlives-its-job.md) | A cached output outlived its job after a disk error |
