@@ -614,6 +614,8 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
 | [comment-swallows-header](comment-swallows-header.md) | A FASTA comment swallowed the next record's header |
 | [cut-file-beside-its-mate](cut-file-beside-its-mate.md) | A cut file was counted, though its mate or its checksum showed the cut |
+| [cut-mate-of-kept-file-passes](cut-mate-of-kept-file-passes.md) | A cut mate is counted beside one that a study has kept (open) |
+| [empty-mate-passes](empty-mate-passes.md) | An empty mate, or a cut one beside index reads, was counted |
 | [fasta-comments-read-as-bases](fasta-comments-read-as-bases.md) | The letters of a FASTA comment were counted as bases |
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
@@ -646,6 +648,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | | |
 |---|---|
 | [amplicon-copy-counts-twice](amplicon-copy-counts-twice.md) | An amplicon counted twice beside its copy without primers |
+| [amplicon-mates-taken-for-copies](amplicon-mates-taken-for-copies.md) | An amplicon's honest mates were refused as copies |
 | [bam-counts-twice-by-order](bam-counts-twice-by-order.md) | A BAM counted twice unless its two FASTQ files stood side by side, outside an archive |
 | [checksums-overrule-other-parts](checksums-overrule-other-parts.md) | Equal checksums overruled other parts, and a key found its misread job |
 | [comments-make-second-job](comments-make-second-job.md) | A repeat of FASTA with comments is refused, or makes a second job |
@@ -660,6 +663,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [joined-gzips-counted-twice](joined-gzips-counted-twice.md) | Two joined gzips of one file were counted twice |
 | [joined-run-counts-twice](joined-run-counts-twice.md) | A file that joined thousands of others counted twice beside them |
 | [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
+| [reads-twice-in-one-file-count-twice](reads-twice-in-one-file-count-twice.md) | Reads that are in one file twice count twice (open) |
 | [related-samples-taken-for-copies](related-samples-taken-for-copies.md) | Two isolates' consensus in FASTQ was refused as a copy |
 | [renamed-copy-counts-twice](renamed-copy-counts-twice.md) | A run counted twice beside its download from SRA, and within one file |
 | [renamed-part-counts-twice](renamed-part-counts-twice.md) | Open: a renamed part of a file, without its qualities, counts twice |
@@ -734,6 +738,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 | [signed-url-of-damaged-object-hangs](signed-url-of-damaged-object-hangs.md) | A presigned URL of a damaged object kept its import waiting for ever |
 | [slow-confirmation-never-ends](slow-confirmation-never-ends.md) | No job was acknowledged if confirming its input took over 7 s |
 | [slow-line-times-out](slow-line-times-out.md) | On a slow line, a job with many input files could be neither submitted nor fetched |
+| [small-import-skips-servers-checksum](small-import-skips-servers-checksum.md) | A small import is not held to its server's checksum (open) |
 | [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [twice-cut-reply-passes](twice-cut-reply-passes.md) | A reply that was cut twice at one place passed as whole |
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
@@ -1036,6 +1041,7 @@ Each bug is listed once. The areas are model-labelled, from the bugs' titles.
 
 | | |
 |---|---|
+| [claimed-cores-overflow](claimed-cores-overflow.md) | A claim of billions of cores overflowed in the simulator |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
 | [cut-loses-its-mark](cut-loses-its-mark.md) | A cut of the torture let one packet through |
 | [cut-witness-races](cut-witness-races.md) | The torture gave up on a cut that had held |

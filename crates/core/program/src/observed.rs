@@ -10,6 +10,8 @@ use twox_hash::XxHash3_128;
 
 /// So many members of one archive are compared with their mates.
 const FILES_MAX: usize = 10_000;
+/// Two mates, two indexes and their UMIs.
+const FILES_OF_A_RUN_MAX: usize = 6;
 
 /// What was seen of one input file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,11 +133,22 @@ impl Observed {
             let [(Side::First, one), (Side::Second, other)] = group[..] else { return None };
             let is_named_as_mate = start.ends_with('R');
             let are_mates = one.begins_as_mate_of(other, is_named_as_mate)
-                || one.is_empty_mate_of(other, is_named_as_mate)
-                || other.is_empty_mate_of(one, is_named_as_mate);
+                || one.is_empty_mate_of(other, Side::Second, is_named_as_mate)
+                || other.is_empty_mate_of(one, Side::First, is_named_as_mate);
             are_mates.then_some([one, other])
         });
-        let begun_alike = by_read_name.into_values().filter_map(|group| <[_; 2]>::try_from(group).ok());
+        // Index reads and UMIs come in further files. Where names are not unique, a third file may as well be another sample's.
+        let is_of_one_run = |group: &Vec<&FileOfReads>| {
+            group.len() == 2
+                || group.len() <= FILES_OF_A_RUN_MAX && group[0].first.is_some_and(|it| it.is_unique)
+        };
+        let begun_alike = by_read_name.into_values().filter(is_of_one_run).flat_map(|group| {
+            Vec::from_iter(
+                (0..group.len())
+                    .flat_map(|at| group[..at].iter().map(move |&one| (one, at)))
+                    .map(|(one, at)| [one, group[at]]),
+            )
+        });
         let mut pairs =
             named_alike.chain(begun_alike.filter(|[one, other]| one.begins_as_mate_of(other, false)));
         Some(pairs.find(|[one, other]| one.reads != other.reads)?.map(|file| (&*file.name, file.reads)))
@@ -153,11 +166,11 @@ impl FileOfReads {
     }
 
     /// An empty file has only its name. A trimmer's two files of the reads that have lost their mates are often unequal, or empty.
-    fn is_empty_mate_of(&self, other: &Self, is_named_as_mate: bool) -> bool {
+    fn is_empty_mate_of(&self, other: &Self, others_side: Side, is_named_as_mate: bool) -> bool {
         let (name, Some(read)) = (self.name.to_ascii_lowercase(), other.first) else { return false };
         let name = name.rsplit('/').next().unwrap_or_default();
         self.reads == 0
-            && (is_named_as_mate || read.is_unique && read.side.is_none())
+            && (is_named_as_mate || read.is_unique && read.side.is_none_or(|side| side == others_side))
             && !["unpair", "single", "orphan"].iter().any(|word| name.contains(word))
     }
 }

@@ -337,3 +337,18 @@ fn a_host_with_only_a_notary_is_installed_like_any_other_in_a_new_grid() {
 fn every_signed_version_of_a_random_history_is_what_the_model_of_a_study_says() {
     play("study-model --seed 1 --steps 150", None);
 }
+
+#[test]
+fn the_mates_of_an_amplicon_are_not_taken_for_copies() {
+    play("amplicon-mates-taken-for-copies", None);
+}
+
+#[test]
+fn an_empty_mate_is_refused() {
+    play("empty-mate-passes", None);
+}
+
+#[test]
+fn a_cut_mate_is_refused_beside_index_reads_too() {
+    play("cut-mate-beside-index-reads-passes", None);
+}

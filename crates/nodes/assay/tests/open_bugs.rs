@@ -161,3 +161,18 @@ fn brief_absence_cuts_job_into_passes() {
 fn lone_notary_of_a_site_holds_up_jobs() {
     expect_failure("lone-notary-of-a-site-holds-up-jobs", "has not ended");
 }
+
+#[test]
+fn cut_mate_of_kept_file_passes() {
+    expect_failure("cut-mate-of-kept-file-passes", "were counted");
+}
+
+#[test]
+fn reads_twice_in_one_file_count_twice() {
+    expect_failure("reads-twice-in-one-file-count-twice", "counted twice");
+}
+
+#[test]
+fn small_import_skips_servers_checksum() {
+    expect_failure("small-import-skips-servers-checksum", "was finalized");
+}

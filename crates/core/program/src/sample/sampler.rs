@@ -39,8 +39,8 @@ impl Sampler {
             &bases[..bases.len().min(SEARCHED_BASES)],
         );
         self.sample.sides |= match header[name.len()..] {
-            [b'/', b'1', ..] | [b' ', b'1', b':', ..] => FIRST_MATES,
-            [b'/', b'2', ..] | [b' ', b'2', b':', ..] => SECOND_MATES,
+            [b'/', b'1', ..] | [b' ', b'1', b':', b'N' | b'Y', ..] => FIRST_MATES,
+            [b'/', b'2', ..] | [b' ', b'2', b':', b'N' | b'Y', ..] => SECOND_MATES,
             _ => OTHER_READS,
         };
         self.sample.bases_sum = self.sample.bases_sum.wrapping_add(XxHash3_64::oneshot(bases));

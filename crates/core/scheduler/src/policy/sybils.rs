@@ -39,7 +39,7 @@ pub(crate) fn changes(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId
 /// The `reviewed` workers whose `cores_max` should change, each with its new value. Cores are a worker's own word, and they buy slots
 /// and widen the plans of new jobs.
 pub(crate) fn core_limits(state: &State, ledger: &Ledger, reviewed: &BTreeSet<NodeId>) -> Vec<(NodeId, u32)> {
-    let usual = state.fleet.median_account_cores().unwrap_or(1) * CLAIMED_OVER_KNOWN_MAX;
+    let usual = state.fleet.median_account_cores().unwrap_or(1).saturating_mul(CLAIMED_OVER_KNOWN_MAX);
     let change = |worker: &RunnerState| {
         let account = worker.account?;
         let earned = || {

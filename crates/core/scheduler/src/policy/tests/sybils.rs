@@ -58,3 +58,13 @@ fn a_paused_worker_keeps_its_place_while_it_has_outputs_or_attempts() {
     [0, 10, 100, 101].into_iter().for_each(|worker| fixture.change(worker, |worker| worker.cores = 0));
     assert_eq!(at_work(&mut fixture), [102, 103]);
 }
+
+/// Found by the search. A gateway caps what a worker claims, but the simulator has none.
+#[test]
+fn no_claim_of_cores_overflows_their_limit() {
+    let mut fixture = Fixture::sealed(1);
+    (0..8).for_each(|worker| fixture.change(worker, |worker| worker.cores = u32::MAX));
+    let reviewed = fixture.state.fleet.take_for_review();
+    let limits = sybils::core_limits(&fixture.state, &fixture.ledger, &reviewed);
+    assert!(limits.iter().all(|&(_, cores)| cores <= assay_protocol::CORES_MAX), "{limits:?}");
+}
