@@ -66,5 +66,5 @@ fn no_claim_of_cores_overflows_their_limit() {
     (0..8).for_each(|worker| fixture.change(worker, |worker| worker.cores = u32::MAX));
     let reviewed = fixture.state.fleet.take_for_review();
     let limits = sybils::core_limits(&fixture.state, &fixture.ledger, &reviewed);
-    assert!(limits.iter().all(|&(_, cores)| cores <= assay_protocol::CORES_MAX), "{limits:?}");
+    assert!(limits.iter().all(|&(_, cores)| cores <= crate::params::CORES_MAX), "{limits:?}");
 }
