@@ -28,6 +28,10 @@ The rule for [shared reads](../shared-reads.md) and that for [mates](../evidence
 
 The search for stalls ran 29 searches of up to 1,000 trials after the scheduler's last change of rule. No job passed its bound. One search [overflowed a product](../bugs/claimed-cores-overflow.md).
 
+A study of four samples of real gzip reads equalled KMC 3.2.1 line for line, on 16 workers of which six lied, with 22 convictions. The reads are ERR127302's from Debian's `r-bioc-shortread`, and the MiSeq and PacBio amplicons of `r-bioc-dada2`.
+
+Of the scripts of earlier releases' mended bugs, 124 held before time ran out, and the rest were not run. Nine failed, or gave no verdict, as they do on 0.9.0. One more could not set up its job, probably since some of its 10,000 files of one read are identical, which is now refused.
+
 Two earlier scripts hold only as adapted copies, which an independent check found as strict. One drew a quality's encoding for each base, which makes a valid Phred+33 file. The other had unequal mates in its own set-up.
 
 ### What the fixes cost
@@ -64,6 +68,5 @@ An independent check read each changed test, and found each old expectation wron
 - **No fix was tried** for the six losses of backups and restores, the [21 bugs at the limits](../bugs/open-at-the-limits.md), or the other [open bugs](../../tests/known-bugs/README.md#open-bugs). The lesser known issues of memory, resuming and settings have no test in this repository.
 - Secrets have a type of their own only for the URLs that a notary has measured. Elsewhere they are cut from messages as text.
 - The budget for waste is [asserted only in its own tests](../seeing-the-waste.md#what-is-not-done).
-- The study that was compared with KMC has a package's example reads, which are simulated.
 - 0.8.0 still mixes with this release, so the code for that is not deleted.
 - Not run: the long torture, the fuzzers, the search for deadlocks, and `cargo deny` for two new dependencies. Several new unit tests were never run without their fixes, where a script showed the same bug on 0.9.0.
